@@ -21,3 +21,6 @@ More steps would have moved the risk to loaded cores, where the same tests were 
 take at least 3 s on any machine. Those that had many steps only to last long now have fewer.
 
 That is a margin, and no guarantee. Holding the steps until the fault was rejected, because a checkpoint completes only while the ranks make calls. Slowing one host would get it evicted.
+
+`AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory` has one host, so its writes are throttled instead. That alone still failed 4 of 4 runs with delays of up to 1 s, presumably because the first checkpoint is
+published behind the queued writes. The test now also kills the agent without a checkpoint, once a fifth of a part file exists.

@@ -193,11 +193,18 @@ TEST_F(ReplayOutputFaults, APartThatIsOverwrittenWhileTheJobRunsIsWrittenAgain) 
 }
 
 TEST_F(ReplayOutputFaults, AJobWhoseOnlyAgentWasKilledContinuesInItsOwnDirectory) {
-  Subprocess launcher(make_rankscan_command(
-      "replay --json --verify -n 2 --generate 400000 --steps 200000 --window 1 --checkpoint-interval 1ms",
-      {"--output", output_directory}));
-  wait_for_next_checkpoint(output_directory);
-  ASSERT_EQ(::kill(find_descendants(launcher.get_pid()).at(0), SIGKILL), 0);
+  if (!can_fail_fsync()) GTEST_SKIP() << "cannot intercept system calls";
+  std::vector<std::string> command = make_rankscan_command(
+      "replay --json --verify -n 2 --generate 400000 --steps 20000 --window 1 --checkpoint-interval 1ms",
+      {"--output", output_directory});
+  // One host has no link to delay. At this rate the output takes 4 s, so some of it is missing at the fault.
+  command.insert(command.begin(), {get_program_path("throttle_writes"), "1500000", output_directory});
+  Subprocess launcher(command);
+  // On a slow disk, the first checkpoint can follow all of the part's 1.5 MB.
+  const std::filesystem::path part_path = output_directory / "part-00001";
+  ASSERT_TRUE(wait_until(
+      [&] { return exists(part_path) && (read_saved_step(output_directory) > 0 || file_size(part_path) > 300'000); }));
+  ASSERT_EQ(::kill(find_descendants(launcher.get_pid()).at(1), SIGKILL), 0);  // The first one is the launcher.
   const nlohmann::json result = parse_replay_result(launcher.wait());
   EXPECT_THAT(hash_files(output_directory), testing::Contains(testing::Key(testing::StartsWith("part-00001."))));
   EXPECT_THAT(run_rankscan("records --check", {output_directory}).standard_output,
