@@ -12,6 +12,7 @@ for 10 to 250 ms, each with a probability of 0.5 to 2.5% in every 10 ms. A pause
 | `ClusterFinishedLoop`, six tests with a subgroup | Delaying each `fsync` by up to 200 ms | The other ranks waited for the subgroup's whole loop in a barrier with a timeout of 2 s | They wait on a communicator with a longer timeout |
 | `ClusterFinishedLoop.ARebootOfBothHostsOfACopySetFailsTheJob` | The same | Unless both reboots took under 0.6 s, the new ranks' failure reached host 0 first. A launcher prints no second failure with the same status | Those ranks do not exit |
 | `NameLookup`, the jobs that succeed | The same, with 300 ms | `--recover-timeout 1s` also limits a write of the state file, to 500 ms | 30 s, except for the name that never resolves |
+| `StageJob`, three tests of moved ranks | Pauses | They opened the gate right after the crash. A call that the lost host had entered then succeeded and ended the stage, so no rank moved | They wait for the takeover |
 | Histories with pauses | Pauses, because a traced process has another state letter | The driver continued only processes in state `T`. One whose SIGSTOP was still pending stayed stopped | It continues every process that it has stopped |
 | Histories on several machines | Reading | The driver copies the state directory of a running agent, whose temporary file can vanish meanwhile | It omits that file |
 | `ClusterTest::crash_machine` | Reading | It waited only for the launcher. Without the state directory and its lock, the successor could find the port in use | It waits for every process |

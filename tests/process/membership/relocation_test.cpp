@@ -13,6 +13,12 @@ class StageJob : public ClusterTest {
   void define_stage(const std::string& mode, const std::string& options = "") {
     define_program(3, options, "stage_rank", mode);
   }
+  // A call that the lost host had entered can still succeed. With an open gate it would end the stage before any move.
+  void finish_stage_after_a_takeover() {
+    crash_machine(2);
+    ASSERT_TRUE(wait_for_log(0, "stage rank=. hosts=2"));
+    open_gate();
+  }
   void signal_rank(int machine, int signal) const {
     const std::string output = get_launcher(machine).read_standard_output();
     ASSERT_EQ(::kill(std::stoi(find_matches(output, R"(pid=(\d+))").back()), signal), 0);
@@ -92,8 +98,7 @@ TEST_F(StageJob, NoRankMovesAfterACallOutsideTheStage) {
 TEST_F(StageJob, MovedRanksMakeNoCallOutsideTheStage) {
   define_stage("call-after");
   start_job(3);
-  crash_machine(2);
-  open_gate();
+  ASSERT_NO_FATAL_FAILURE(finish_stage_after_a_takeover());
   expect_exit_status({0, 1}, 1);
   EXPECT_EQ(count_matches_in_exited_logs(R"(\[\d\] rank \d: ranks have moved to hosts that may lack their input)"), 6U);
 }
@@ -102,8 +107,7 @@ TEST_F(StageJob, MovedRanksMakeNoCallOutsideTheStage) {
 TEST_F(StageJob, MovedRanksRunOnlyARelocatableStageOfTheProgramsOwnCalls) {
   define_stage("local-stage");
   start_job(3);
-  crash_machine(2);
-  open_gate();
+  ASSERT_NO_FATAL_FAILURE(finish_stage_after_a_takeover());
   expect_exit_status({0, 1}, 1);
   EXPECT_EQ(count_matches_in_exited_logs(R"(\[\d\] rank \d: ranks have moved .* the stage "list files")"), 6U);
 }
@@ -111,8 +115,7 @@ TEST_F(StageJob, MovedRanksRunOnlyARelocatableStageOfTheProgramsOwnCalls) {
 TEST_F(StageJob, TakeoverAfterAllowsACallOutsideTheStage) {
   define_stage("call-after", "--takeover-after 1s");
   start_job(3);
-  crash_machine(2);
-  open_gate();
+  ASSERT_NO_FATAL_FAILURE(finish_stage_after_a_takeover());
   expect_exit_status({0, 1}, 0);
 }
 
