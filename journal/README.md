@@ -58,6 +58,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Logs of the fault tests of 0.1.0](decisions/fault-test-logs.md)
 - [Long calls: copies, the cipher, and UDP against TCP](decisions/long-calls.md)
 - [Long vectors on one host](decisions/large-vectors.md)
+- [Many books](decisions/many-books.md)
 - [Measurements of version 0.1.0](decisions/performance-0.1.0.md)
 - [Measurements of version 0.2.0 on one machine](decisions/performance-0.2.0.md)
 - [Message patterns and transports on real machines](decisions/network-patterns.md)

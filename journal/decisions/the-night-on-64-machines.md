@@ -162,3 +162,30 @@ hosts shared one output directory, so each probably indexes the parts of all oth
 ## The question for the eighth cluster
 What do the release's figures come to: the night three times, eight hosts that are lost at once, and nights of 4,096 and 65,536 books? Their targets name 64 machines, and
 the vectors of many books cross the network there.
+
+### The answers
+The code was 15e6efe5, and some processors lacked AVX-512. **These figures are host 0's alone.** The logs were too large to fetch, and I gave the cluster back before reading that. The other hosts' statuses and all
+timelines are lost, so this cluster has no table of where the time goes. Host 0's closing books equalled the generator's in each night that finished.
+
+| Night of 64 books | Seconds | Pack | Steps | CPU ns a row |
+|---|---|---|---|---|
+| The cluster's first three jobs | 83.4, 68.2, 58.2 | 20.9, 13.8, 11.4 | 30.7, 22.4, 17.1 | 1,133, 976, 904 |
+| 20 minutes later | 45.6, 44.9, 43.7 | 10.1, 9.9, 9.9 | 11.2, 10.9, 10.2 | 738, 735, 735 |
+| b41038b4, alternating with those | 48.9, 46.3, 42.5 | 10.4, 10.1, 9.9 | 13.0, 11.6, 10.3 | 774, 750, 730 |
+
+I first took the 83 s for a regression, since ranks had just stopped yielding to busy processes. The alternating runs show none. The same program became almost twice as fast as the machines aged, with a third less CPU time for the
+same work. Earlier clusters' first runs were their slowest too. The first touch of a guest's pages and other tenants would both explain it, and neither was measured. **So 60 s is met by the median of the six, 52 s, and
+missed on fresh machines.**
+
+| Other cases | Measured | Target |
+|---|---|---|
+| Eight random hosts killed at once, generated trades with two copies, five runs | 4.7 to 9.8 s added, median 6.8; 2.7 to 6.2 s without a step | 10 s, met |
+| `user_loop`, 1.6 µs | 23.1, 16.1, 23.6 s | 20 s, **missed** by the median |
+| 4,096 generated books in 20,000 steps, one run | 85 s, with one recovery and a mean window of 64 | 40 s, **missed** |
+| The same in the 179 default steps | 6.1, 10.5, 9.6 s, with the same digest; 64 books in 20,000 steps take 7.0 to 8.1 s | |
+| The night from files with 4,096 books and default steps | 60.4 s | |
+| With 65,536 books on 128 ranks | 162 s: 46 s until the order is checked, 19 s for the pack, 79 s for 358 steps | |
+| With 65,536 books on 4,096 ranks | **Unfinished after 240 s** and 16 recoveries; ranks died by SIGKILL | |
+
+On one machine, 64 ranks with 65,536 books took 7.5 GB, of which 5.7 GB before the first step: every rank builds its own tables of all books. The replay's estimate of 7,680 MiB is thus right, but leaves nothing for the kernel
+on a host of 8 GiB, and it is checked only when the loop starts. [Many books](many-books.md) has what would be needed.
