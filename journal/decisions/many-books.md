@@ -19,7 +19,7 @@ A position limit makes the fees depend on the steps. The replay therefore keeps 
 The mark is an empty attachment, so the format's version is unchanged. The gain for shards was not timed by itself.
 
 ## Not built
-Keyed state, a split for all accounts of a symbol, and `--append` were not attempted. The two-copy night had not been accepted yet, and tests that failed by chance came first. The measurements suggest this order:
+Keyed state, a split for all accounts of a symbol, and `--append` were not attempted. The whole night had not been merged yet, and tests that failed by chance came first. The measurements suggest this order:
 
 1. Share the tables of names and metadata among a host's ranks. They are about 80 MB a rank at 65,536 books, and load before the memory check.
 2. Find what grows with the books in the stages `match` and `summarize`. They take 28 s with 65,536 books, against 2 s with 64.

@@ -184,7 +184,7 @@ missed on fresh machines.**
 | 4,096 generated books in 20,000 steps, one run | 85 s, with one recovery and a mean window of 64 | 40 s, **missed** |
 | The same in the 179 default steps | 6.1, 10.5, 9.6 s, with the same digest; 64 books in 20,000 steps take 7.0 to 8.1 s | |
 | The night from files with 4,096 books and default steps | 60.4 s | |
-| With 65,536 books on 128 ranks | 162 s: 46 s until the order is checked, 19 s for the pack, 79 s for 358 steps | |
+| With 65,536 books on 128 ranks | 162 s: 48 s until the order is checked, 19 s for the pack, 79 s for 358 steps | |
 | With 65,536 books on 4,096 ranks | **Unfinished after 240 s** and 16 recoveries; ranks died by SIGKILL | |
 
 On one machine, 64 ranks with 65,536 books took 7.5 GB, of which 5.7 GB before the first step: every rank builds its own tables of all books. The replay's estimate of 7,680 MiB is thus right, but leaves nothing for the kernel
