@@ -403,6 +403,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A slewed clock looked like congestion, and `EOPNOTSUPP` like a cache miss](bugs/night/slewed-clocks-and-cached-shards.md)
 - [A verification did not wait `--recover-timeout` for a missing shard](bugs/night/verification-did-not-wait-for-a-shard.md)
 - [An incomplete copy of a file was read although another host had all of it](bugs/night/incomplete-copy-was-read.md)
+- [An independent check of release 0.4.0](bugs/night/check-of-the-release.md)
 - [An independent check of the key ranges, the leaders' stages, the groups, early suspicion and the Parquet pages](bugs/night/check-of-the-redesigned-stages.md)
 - [An independent check of the whole night](bugs/night/independent-check.md)
 - [An option without a value, and files that `--closing` replaced](bugs/night/missing-option-values-and-closing-files.md)
