@@ -69,10 +69,10 @@ std::string recompute_books(const ReplayConfig& config, const ResultSummary& agr
 }  // namespace
 
 ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
-                               std::uint64_t job_id, bool includes_books) {
+                               std::uint64_t job_id) {
   const std::string text = format_books_file(source.list_closing_books(result.books));
   ResultSummary summary{result.digest, hash_closing_text(text), is_verified, result.step, job_id};
-  if (includes_books) summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
+  summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
   if (summary.compressed_books.size() > kMaxSummaryBooksBytes) summary.compressed_books.clear();
   return summary;
 }

@@ -13,9 +13,9 @@
 
 namespace rankscan::replay {
 
-// It has the books themselves if `includes_books` and they are small enough.
+// It has the books themselves if they are small enough, for any host that ends without ranks.
 [[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
-                                             std::uint64_t job_id, bool includes_books);
+                                             std::uint64_t job_id);
 
 // Throws if the directory of the closing file blocks for --io-timeout.
 void check_closing_directory_responds(const ReplayConfig& config);

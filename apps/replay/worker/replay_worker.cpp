@@ -262,9 +262,7 @@ class ReplayWorker {
     enter_stage("closing");
     final_tasks_.write_closing_file(is_reporter_ ? &result : nullptr, source);
     if (is_reporter_) {
-      // Only a recovery takes a host's ranks.
-      monitor_.write_summary(summarize_result(result, source, samples_.has_value(), communicator_.get_job_id(),
-                                              communicator_.get_recovery_count() > 0));
+      monitor_.write_summary(summarize_result(result, source, samples_.has_value(), communicator_.get_job_id()));
     }
     is_complete_ = true;
   }

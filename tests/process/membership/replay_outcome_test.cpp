@@ -112,6 +112,24 @@ TEST_F(ReplayOutcome, EveryHostWritesTheClosingFileEvenASpare) {
   for (const int host : {1, 2, kSpare}) EXPECT_EQ(read_file(get_closing_path(host)), expected_books) << host;
 }
 
+TEST_F(ReplayOutcome, ASpareGetsTheBooksFromTheJob) {
+  start_blocked_job();
+  start_spare();
+  const std::string books = read_fifo();
+  expect_exit_status({0, 1, 2, kSpare}, 0);
+  EXPECT_EQ(read_file(get_closing_path(kSpare)), books);
+  EXPECT_THAT(get_launcher(kSpare).read_standard_error(), testing::Not(HasSubstr("recomputing the books")));
+}
+
+TEST_F(ReplayOutcome, ASpareRecomputesTheBooksIfOnlyItVerifies) {
+  start_blocked_job();
+  start_spare("--verify");
+  const std::string books = read_fifo();
+  expect_exit_status({0, 1, 2, kSpare}, 0);
+  EXPECT_EQ(read_file(get_closing_path(kSpare)), books);
+  EXPECT_THAT(get_launcher(kSpare).read_standard_error(), HasSubstr("recomputing the books"));
+}
+
 TEST_F(ReplayOutcome, ALauncherWithoutRanksSaysThatItsDirectoryMayBeNeeded) {
   start_blocked_job();
   start_spare();
