@@ -37,7 +37,7 @@ Not checked here: a real power loss or network file system, more than 9 hosts in
 | Seeds | What happened | State |
 |---|---|---|
 | 2009, 5042 | A host started again within about 0.1 s of the job's end, and exited with 1: "the job ended before this host had joined it" | Open. Its line had left the known issues, and is back |
-| 1001, 1148, 6013; on 3edc3330, 7103 and 7156 | A host without trade files joined, got no ranks, and exited with 1 because it could not recompute its closing file | Open, as `books.md` says. The job sends the books only after a recovery, and at most 16 KiB of them. Now in the known issues |
+| 1001, 1148, 6013; on 3edc3330, 7103 and 7156 | A host without trade files joined, got no ranks, and exited with 1 because it could not recompute its closing file | The job sent the books only after a recovery. [Fixed](#after-the-check) up to 16 KiB of them |
 
 Six jobs were started twice, and count once. The tester interrupted seeds 14, 16 and 18-20 to limit its disk usage, and an exception of the driver ended seed 2010:
 `pidfd_open` gave ENOENT for a process that it had paused, as it does if a thread has the pid. CI's histories use the same function, which now treats that as an exit.
@@ -73,3 +73,7 @@ None needed restoring. The changes of a fault test's timing or workload are list
 | `NightFault.*` | It skips the export of a paused host with an earlier marker | It now also compares all other markers. The manual says to read only listed files |
 | The storage model | A kill no longer counts as damage, and a torn block before the checkpoint explains a snapshot | The first is stricter and the second looser. It still requires that output is missing |
 | `RecoveryPolicy.TheJobMayRecover...` | One assertion is inverted | That assertion was the defect |
+
+## After the check
+The job now always sends the books, if they compress to 16 KiB. The condition had been "only a recovery takes a host's ranks", which overlooks a host that never had any.
+Seeds 1001, 1148, 6013, 7103 and 7156 then passed, once each. Their faults depend on timing, and only three of those runs had a joining host again. `ReplayOutcome.ASpareGetsTheBooksFromTheJob` is the test.

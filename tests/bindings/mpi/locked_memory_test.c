@@ -3,7 +3,8 @@
    attach   A communicator is attached after mlockall. See journal/bugs/mpi/mremap-hook-unmapped-the-program.md.
    stack    A default thread stack exceeds a limit. See journal/bugs/mpi/progress-thread-exceeded-lock-limit.md.
    result   A staged result exceeds `ulimit -l`. It is expected to fail; see the same file.
-   libc     The call bypasses the library. It is expected to fail; see journal/bugs/mpi/mlockall-through-libc-handle.md. */
+   libc     The call bypasses the library. It is expected to fail; see journal/bugs/mpi/mlockall-through-libc-handle.md.
+ */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <linux/capability.h>
