@@ -98,12 +98,14 @@ TEST(RecoveryRequest, AnExceptionThatDestroysADeferredRequestIsNoMismatch) {
 // The deferred call succeeds, so only a mark tells where the ranks continue after the RecoveryRequest.
 TEST(RecoveryRequest, WithoutMarksSuchAnExceptionIsReportedAndARequestIsRefused) {
   for (std::size_t index = 0; index < 4; ++index) {
-    run_on_ranks(kDeferredLaunch, [&](Communicator& communicator) {
-      DeferredCase test_case = list_deferred_cases(communicator).at(index);
-      if (test_case.code == StatusCode::kOk)
-        test_case = {test_case.leave_attempt, StatusCode::kMismatch, "restore_mark()"};
-      test_case.run_and_check(communicator, false);
-    });
+    // A rank selects its job by the launch options, so they must differ.
+    run_on_ranks(kDeferredLaunch + (" --recover-timeout " + std::to_string(300 + index) + "s"),
+                 [&](Communicator& communicator) {
+                   DeferredCase test_case = list_deferred_cases(communicator).at(index);
+                   if (test_case.code == StatusCode::kOk)
+                     test_case = {test_case.leave_attempt, StatusCode::kMismatch, "restore_mark()"};
+                   test_case.run_and_check(communicator, false);
+                 });
   }
 }
 
