@@ -44,6 +44,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Failures have typed causes](decisions/typed-failure-causes.md)
 - [Faults that users of other libraries have reported](decisions/reported-faults.md)
 - [Fewer partitions for a slow host: built, measured and removed](decisions/weights-of-hosts.md)
+- [Finding tests that fail by chance](decisions/finding-flaky-tests.md)
 - [Finishing a committed step under `survivors`](decisions/survivors.md)
 - [Forming epochs](decisions/epoch-formation.md)
 - [Groups of partitions, and copies without their input](decisions/groups-and-computed-copies.md)
