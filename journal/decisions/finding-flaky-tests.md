@@ -22,4 +22,6 @@ races of the product. Four of the causes were indeed there: a spare that announc
 Several fault tests got longer timeouts or smaller workloads, with the same assertions. [The check of the release](../bugs/night/check-of-the-release.md) lists them, with what they no longer cover.
 The checks that a call returns within its timeout still fail if the machine stalls one thread for 60 ms.
 
-A rank selects its part of a test by the launch options, so jobs of one test with equal options all run the first. One such test was found by reading, and passes with all its cases. The others were not searched.
+A rank selects its part of a test by the launch options, so jobs of one test with equal options all run the first. One such test was found by reading; the others were not searched. Repeated 8 at once on 2 cores,
+that test then failed 41 of 200 times, in the case that it had always run. It presumed that all ranks had finished a deferred call before one of them failed. With a barrier there it passed 400 times. No run of the whole suite had
+shown that race, so repeating single tests on few cores probably finds more.

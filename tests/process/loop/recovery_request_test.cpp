@@ -43,6 +43,16 @@ void run_with_request(Communicator& communicator, Thrower thrower, bool is_in_pl
 
 using LeaveAttempt = std::function<void(Request& uncommitted_call)>;
 
+constexpr const char* kDirectoryVariable = "RANKSCAN_TEST_BARRIER_DIRECTORY";
+
+// A barrier for one use in each job. It uses files, because a call would commit the deferred one.
+void wait_for_all_ranks(const Communicator& communicator) {
+  const std::filesystem::path directory = std::getenv(kDirectoryVariable);
+  std::filesystem::create_directory(directory / std::to_string(communicator.rank()));
+  EXPECT_TRUE(wait_until(
+      [&] { return std::distance(std::filesystem::directory_iterator(directory), {}) == communicator.size(); }));
+}
+
 // In the first attempt, rank 1 calls `leave_attempt` while it has an uncommitted call.
 Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_attempt, bool has_marks) {
   const std::uint64_t recovery_count = communicator.get_recovery_count();
@@ -53,6 +63,7 @@ Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_
     if (has_marks) restore_mark(communicator);  // Each attempt repeats all calls.
     Request first = communicator.start_exclusive_scan(input, prefixes[0], sum, Commit::kDeferred);
     first.wait_provisional().status.throw_if_failed();
+    if (!has_marks) wait_for_all_ranks(communicator);  // Otherwise rank 1's failure could abort the first call.
     if (communicator.rank() == 1 && communicator.get_recovery_count() == recovery_count) return leave_attempt(first);
     communicator.exclusive_scan(input, prefixes[1], sum).throw_if_failed();
     first.wait().throw_if_failed();
@@ -98,6 +109,8 @@ TEST(RecoveryRequest, AnExceptionThatDestroysADeferredRequestIsNoMismatch) {
 // The deferred call succeeds, so only a mark tells where the ranks continue after the RecoveryRequest.
 TEST(RecoveryRequest, WithoutMarksSuchAnExceptionIsReportedAndARequestIsRefused) {
   for (std::size_t index = 0; index < 4; ++index) {
+    std::optional<TemporaryDirectory> directory;
+    if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
     // A rank selects its job by the launch options, so they must differ.
     run_on_ranks(kDeferredLaunch + (" --recover-timeout " + std::to_string(300 + index) + "s"),
                  [&](Communicator& communicator) {
