@@ -173,13 +173,15 @@ timelines are lost, so this cluster has no table of where the time goes. Host 0'
 | 20 minutes later | 45.6, 44.9, 43.7 | 10.1, 9.9, 9.9 | 11.2, 10.9, 10.2 | 738, 735, 735 |
 | b41038b4, alternating with those | 48.9, 46.3, 42.5 | 10.4, 10.1, 9.9 | 13.0, 11.6, 10.3 | 774, 750, 730 |
 
+Over the six runs, the start and survey took 1.7 to 4.0 s, the parse 8.6 to 11.2, the checks 2.1 to 3.4, and the export with its plan and the closing books 10.4 to 14.8. Each of the first three logged slow hosts.
+
 I first took the 83 s for a regression, since ranks had just stopped yielding to busy processes. The alternating runs show none. The same program became almost twice as fast as the machines aged, with a third less CPU time for the
 same work. Earlier clusters' first runs were their slowest too. The first touch of a guest's pages and other tenants would both explain it, and neither was measured. **So 60 s is met by the median of the six, 52 s, and
 missed on fresh machines.**
 
 | Other cases | Measured | Target |
 |---|---|---|
-| Eight random hosts killed at once, generated trades with two copies, five runs | 4.7 to 9.8 s added, median 6.8; 2.7 to 6.2 s without a step | 10 s, met |
+| Eight random hosts killed at once, generated trades with two copies, five runs | 4.7 to 9.8 s added, median 6.8; 2.7 to 6.2 s without a step, median 5.3 | 10 s, met |
 | `user_loop`, 1.6 µs | 23.1, 16.1, 23.6 s | 20 s, **missed** by the median |
 | 4,096 generated books in 20,000 steps, one run | 85 s, with one recovery and a mean window of 64 | 40 s, **missed** |
 | The same in the 179 default steps | 6.1, 10.5, 9.6 s, with the same digest; 64 books in 20,000 steps take 7.0 to 8.1 s | |
