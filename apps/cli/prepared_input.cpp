@@ -182,20 +182,23 @@ void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64
     if (converts) local.input = make_local_input(config);
     are_events_known = converts || (content.has_run && content.has_event_set);
   }
-  std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
+  std::optional<replay::ResumedRun> run = replay::read_resumed_run(config);
   if (config.is_resumed && are_events_known) {
     config.input.fingerprint_alias = replay::find_fingerprint_alias(local, replay::EventSource(local.input));
     local.input.fingerprint_alias = config.input.fingerprint_alias;
     const replay::EventSource source(local.input);
-    if (!stored_count && config.step_count == 0) stored_count = replay::infer_resumed_step_count(local, source);
+    if (!run && config.step_count == 0) run = replay::infer_resumed_run(local, source);
+    if (local.step_count == 0 && run) local.step_count = run->step_count;
     if (local.step_count == 0) {
-      local.step_count = stored_count.value_or(source.get_reader().get_stored_step_count().value_or(
+      local.step_count = source.get_reader().get_stored_step_count().value_or(
           replay::choose_default_step_count(config.surcharge, source.get_event_count(), source.get_book_count(),
-                                            config.partition_count != 0 ? config.partition_count : rank_count)));
+                                            config.partition_count != 0 ? config.partition_count : rank_count));
     }
     replay::prepare_resumed_output(local, source);
   }
-  config.stored_run.step_count = stored_count.value_or(0);
+  if (!run) return;
+  config.stored_run.step_count = run->step_count;
+  config.stored_run.identity_file = share_with_ranks(run->identity);
 }
 
 replay::InputConfig PreparedInput::make_local_input(const replay::ReplayConfig& config) {

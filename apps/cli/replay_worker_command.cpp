@@ -46,6 +46,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--encoder-version", config.encoder_version);
   visit("--mean-machine-ranks", config.mean_machine_rank_count);
   visit("--stored-steps", config.stored_run.step_count);
+  visit("--stored-identity", config.stored_run.identity_file);
   visit("--output-is-absent", config.stored_run.is_absent);
   visit("--has-run", config.stored_run.has_run);
   visit("--has-event-set", config.stored_run.has_event_set);
@@ -95,6 +96,7 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
 void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<replay::ReplayWorkerOptions>();
   options->check_finished_output = replay::check_finished_output;
+  options->check_stored_identity = replay::check_stored_identity;
   CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status,
                                                [options] { return replay::run_replay_worker(*options); });
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });

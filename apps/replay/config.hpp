@@ -48,6 +48,7 @@ enum class InputForm : std::uint8_t {
 // What a launcher has found in its output directory.
 struct StoredRun {
   std::uint64_t step_count = 0;  // Of the run to resume, or 0.
+  std::string identity_file;     // With that run's identity, for ReplayWorkerOptions::check_stored_identity.
   // The rest is set only for kDeliveredFiles, but also without --resume.
   bool is_absent = false;  // The directory did not exist.
   bool has_run = false;

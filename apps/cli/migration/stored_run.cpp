@@ -6,6 +6,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "base/field_codec.hpp"
 #include "cli/migration/checkpoint_state.hpp"
 #include "cli/migration/input_book_count.hpp"
 #include "cli/migration/step_division.hpp"
@@ -39,17 +40,37 @@ bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chr
                                      std::move(task), timeout);
 }
 
-// Returns nullopt unless `config` resumes a run, and `task` returns a valid step count in time.
-std::optional<std::uint64_t> inspect_step_count(
-    const ReplayConfig& config, std::function<std::optional<std::uint64_t>(const storage::Directory&)> task) try {
+struct StoredIdentity {
+  std::string directory;
+  std::vector<std::byte> manifest;
+
+  static auto get_fields(auto& self) { return std::tie(self.directory, self.manifest); }
+};
+
+// Returns nullopt unless `config` resumes a run, and `task` returns a manifest with a valid step count in time.
+std::optional<ResumedRun> inspect_run(
+    const ReplayConfig& config, std::function<std::optional<storage::Manifest>(const storage::Directory&)> task) try {
   if (!config.is_resumed) return std::nullopt;
-  const auto step_count = std::make_shared<std::optional<std::uint64_t>>();
-  const bool is_complete = inspect_output_directory(
-      config, std::chrono::nanoseconds(config.io_timeout_ns / 10),
-      [step_count, task = std::move(task)](const storage::Directory& directory) { *step_count = task(directory); });
-  return is_complete && *step_count > 0U && *step_count <= kMaxStepCount ? *step_count : std::nullopt;
+  const auto run = std::make_shared<std::optional<ResumedRun>>();
+  const auto describe_run = [run, task = std::move(task)](const storage::Directory& directory) {
+    std::optional<storage::Manifest> manifest = task(directory);
+    if (!manifest || manifest->step_count == 0 || manifest->step_count > kMaxStepCount) return;
+    manifest->metadata.clear();
+    manifest->launch_ids.clear();
+    *run = {manifest->step_count, encode_fields(StoredIdentity{directory.get_path(), encode_manifest(*manifest)})};
+  };
+  const bool is_complete =
+      inspect_output_directory(config, std::chrono::nanoseconds(config.io_timeout_ns / 10), describe_run);
+  return is_complete ? *run : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
+}
+
+// Its identity_id is that of the manifest which the step loop makes.
+storage::Manifest describe_identity(RunIdentity identity, RunIdentity added_identity, std::uint64_t step_count) {
+  return storage::make_manifest(
+      {.identity = std::move(identity), .allows_other_rank_count = true, .added_identity = std::move(added_identity)},
+      step_count, 0);
 }
 
 // Returns the run ids of the checkpoints, and of each part file's first block.
@@ -116,25 +137,44 @@ std::optional<RunIdentity> read_identity(const storage::Directory& directory) {
 
 }  // namespace
 
-std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config) {
-  return inspect_step_count(config, [](const storage::Directory& directory) -> std::optional<std::uint64_t> {
-    if (const std::optional<storage::Manifest> manifest = storage::read_manifest(directory))
-      return manifest->step_count;
+std::optional<ResumedRun> read_resumed_run(const ReplayConfig& config) {
+  return inspect_run(config, [](const storage::Directory& directory) -> std::optional<storage::Manifest> {
+    if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) return manifest;
     const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
-    return run ? std::optional(decode_version_1_identity(run->identity).step_count) : std::nullopt;
+    if (!run) return std::nullopt;
+    const RunParameters stored = decode_version_1_identity(run->identity);
+    return describe_identity(make_identity(stored), {}, stored.step_count);
   });
 }
 
-std::optional<std::uint64_t> infer_resumed_step_count(const ReplayConfig& config, const EventSource& source) {
+std::optional<ResumedRun> infer_resumed_run(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return std::nullopt;
   std::vector<AffineMap> initial;
   load_initial_value({.books = source.get_opening_books()}, initial);
   OutputOptions options = loop::extend_identity(make_output_options(config, source), make_affine_operator().get_view(),
                                                 storage::compute_checksum(std::as_bytes(std::span(initial))));
   options.metadata.clear();  // No id covers it, and each candidate would parse it.
-  return inspect_step_count(config, [options](const storage::Directory& directory) {
-    return storage::read_manifest(directory) ? std::nullopt : search_step_count(directory, options);
+  return inspect_run(config, [options](const storage::Directory& directory) -> std::optional<storage::Manifest> {
+    if (storage::read_manifest(directory)) return std::nullopt;
+    const std::optional<std::uint64_t> step_count = search_step_count(directory, options);
+    if (!step_count) return std::nullopt;
+    RunIdentity identity = options.identity;
+    std::ranges::find(identity, kStepCountName, &RunIdentity::value_type::first)->second = std::to_string(*step_count);
+    return describe_identity(std::move(identity), options.added_identity, *step_count);
   });
+}
+
+void check_stored_identity(Bytes identity, const ReplayConfig& config, const EventSource& source) try {
+  const auto stored = decode_fields<StoredIdentity>(identity).value();
+  ReplayConfig without_output = config;  // Its options have no metadata, which can be long.
+  without_output.output_directory.clear();
+  OutputOptions options = make_output_options(without_output, source);
+  storage::check_same_run(
+      storage::decode_manifest(stored.manifest, stored.directory),
+      describe_identity(std::move(options.identity), std::move(options.added_identity), config.step_count),
+      stored.directory);
+} catch (const std::runtime_error& error) {
+  throw InputError(error.what());
 }
 
 DirectoryContent inspect_directory_content(const ReplayConfig& config) {
@@ -166,7 +206,7 @@ FingerprintAlias find_fingerprint_alias(const ReplayConfig& config, const EventS
                             get_number(identity, kEventCountName) != source.get_event_count())) {
     return {};
   }
-  if (is_identity_lost && infer_resumed_step_count(config, source)) return {};
+  if (is_identity_lost && infer_resumed_run(config, source)) return {};
   ReplayConfig aliased = config;
   try {
     aliased.input.fingerprint_alias = {source.get_reader().get_summary().fingerprint,
@@ -175,7 +215,7 @@ FingerprintAlias find_fingerprint_alias(const ReplayConfig& config, const EventS
     return {};  // This host has only a share of the events.
   }
   const EventSource aliased_source(aliased.input);
-  const bool is_alias = is_identity_lost ? infer_resumed_step_count(aliased, aliased_source).has_value()
+  const bool is_alias = is_identity_lost ? infer_resumed_run(aliased, aliased_source).has_value()
                                          : get_number(identity, kFingerprintName) == aliased_source.get_fingerprint();
   return is_alias ? aliased.input.fingerprint_alias : FingerprintAlias();
 }

@@ -4,18 +4,26 @@
 #include <functional>
 #include <optional>
 
+#include "base/bytes.hpp"
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
 
 namespace rankscan::replay {
 
-// The step count of the run that `config` resumes. Returns nullopt if there is none, or if the output directory is
-// unreadable or blocks, which the ranks report.
-[[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);
+struct ResumedRun {
+  std::uint64_t step_count = 0;
+  std::vector<std::byte> identity;  // For check_stored_identity, which must accept it before the count is used.
+};
+
+// The run that `config` resumes. Returns nullopt if there is none, or if the output directory is unreadable or blocks,
+// which the ranks report.
+[[nodiscard]] std::optional<ResumedRun> read_resumed_run(const ReplayConfig& config);
 
 // The same for a directory that has lost its manifest, from the id in its files.
-[[nodiscard]] std::optional<std::uint64_t> infer_resumed_step_count(const ReplayConfig& config,
-                                                                    const EventSource& source);
+[[nodiscard]] std::optional<ResumedRun> infer_resumed_run(const ReplayConfig& config, const EventSource& source);
+
+// Throws InputError, which names the directory and the difference, unless `identity` is that of the replay of `source`.
+void check_stored_identity(Bytes identity, const ReplayConfig& config, const EventSource& source);
 
 struct DirectoryContent {
   bool is_absent = false;

@@ -1,6 +1,9 @@
 // What the hosts of a replay must agree on before they read any input, because each sees only its own directory.
 #pragma once
 
+#include <tuple>
+#include <vector>
+
 #include "rankscan/tasks.hpp"
 #include "replay/config.hpp"
 #include "replay/worker/replay_monitor.hpp"
@@ -16,6 +19,14 @@ struct JobPlan {
   std::uint64_t has_event_set = 0;
   std::uint64_t is_resumed = 0;
   std::uint64_t is_verified = 0;
+  // Of the stored run that has given step_count, if the job uses that count. Its host may lose its ranks before the
+  // step loop compares the directories, so every rank must compare this once it knows the events.
+  std::vector<std::byte> stored_identity{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.step_count, self.fingerprint_alias, self.has_run, self.has_event_set, self.is_resumed,
+                    self.is_verified, self.stored_identity);
+  }
 };
 
 // Collective, and a stage, so a host that joins later gets the same plan. Throws Error.

@@ -79,6 +79,8 @@ class ReplayWorker {
     if (config_.input_form != InputForm::kDirect) prepare_event_set(plan);
     if (!rules_ || plan.fingerprint_alias != FingerprintAlias()) open_input();
     fit_job_to_input();
+    if (!plan.stored_identity.empty())
+      options_.check_stored_identity(plan.stored_identity, config_, rules_->get_source());
     if (plan.is_verified != 0) begin_sampling();
     if (plan.is_verified != 0 && plan.step_count != 0) sample_saved_steps();
     rules_->run_loop(communicator_, make_loop_options(), input_handler_, samples_);

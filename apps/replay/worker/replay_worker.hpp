@@ -4,7 +4,9 @@
 #include <functional>
 #include <string>
 
+#include "base/bytes.hpp"
 #include "replay/config.hpp"
+#include "replay/event_source.hpp"
 
 namespace rankscan::replay {
 
@@ -15,6 +17,8 @@ struct ReplayWorkerOptions {
   bool reports_on_each_host = false;
   // For a finished run whose identity is ambiguous: compares an output directory of an earlier release with the input.
   std::function<void(const ReplayConfig&)> check_finished_output = [](const ReplayConfig&) {};
+  // Throws InputError unless the content of a StoredRun::identity_file describes the replay of the other arguments.
+  std::function<void(Bytes, const ReplayConfig&, const EventSource&)> check_stored_identity{};
 };
 
 // Returns the rank's exit status, which is 0 only if the replay is complete.

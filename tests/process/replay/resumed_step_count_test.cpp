@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <deque>
+#include <fstream>
 
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
@@ -113,6 +115,37 @@ TEST_F(ResumedStepCount, AnEmptyDirectoryAndASpareTakeTheStoredStepCountOfARunWi
     ASSERT_EQ(result.exit_status, 0) << result;
   }
   for (const char* const name : {"second", "spare"}) EXPECT_EQ(read_file(path / name), read_file(path / "expected"));
+}
+
+// The full disk of host 2 evicts it in the conversion, before the step loop could refuse its directory.
+TEST_F(ResumedStepCount, AnotherRunOnAHostThatLosesItsRanksIsRefused) {
+  const std::string limit = "--position-limit 500 --surcharge-bps 1 ";
+  const std::filesystem::path path = directory.get_path();
+  run_replay(limit + "-n 2 --generate 2000 --steps 50", {"--output", path / "earlier"});
+  std::ofstream trades(path / "trades.csv");
+  trades << "symbol,side,quantity,price\n";
+  for (int row = 0; row < 100'000; ++row)
+    trades << fmt::format("S{},buy,{},{}\n", row % 7, row % 997 + 1, row % 991 + 1);
+  trades.close();
+  create_directory(path / "2");
+  std::deque<Subprocess> hosts;
+  for (int host = 0; host < 3; ++host) {
+    std::vector<std::string> command = make_rankscan_command(
+        fmt::format("replay -n 3 --nodes 3 --node-rank {} --rendezvous {} --resume {}", host, make_rendezvous(), limit),
+        {"--trades", path / "trades.csv", "--key-file", key_file, "--output", path / std::to_string(host),
+         "--state-directory", path / "state", "--closing", path / fmt::format("closing-{}.csv", host)});
+    const char* const script =
+        R"(mount -t tmpfs -o size=4k tmpfs "$0/2" && cp "$0/earlier/manifest.json" "$0/2" && exec "$@")";
+    if (host == 2) command.insert(command.begin(), {"unshare", "--map-root-user", "--mount", "sh", "-c", script, path});
+    hosts.emplace_back(command);
+  }
+  for (int host = 0; host < 2; ++host) {
+    const ProcessResult result = hosts[host].wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error,
+                testing::HasSubstr((path / "2").string() + " belongs to another run: its event"));
+    EXPECT_FALSE(exists(path / fmt::format("closing-{}.csv", host)));
+  }
 }
 
 }  // namespace
