@@ -93,7 +93,7 @@ class RANKSCAN_EXPORT SavedOutput {
   // Whether the commit record has, for each of `ranges`, one directory with all of it. Ranges from divide_output can
   // lose that once the loop has replaced lost copies. Requires has_commit_record().
   [[nodiscard]] bool are_ranges_undivided(std::span<const OutputRange> ranges) const;
-  // Whether these directories have the files that the commit record lists for `range`, which names its partitions.
+  // Whether these directories have all of `range`, which names its partitions.
   [[nodiscard]] bool contains_range(const OutputRange& range) const;
 
   // The ranges are disjoint, and those that share a step have the same partition count.

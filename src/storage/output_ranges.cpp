@@ -17,6 +17,9 @@ constexpr std::size_t kMaxRangePartitionCount = 64;
 // A cursor reads the block headers before its first step, which should remain a small part of the work.
 constexpr std::uint64_t kMaxStepRangeCount = 64;
 
+// The index of a further directory, which has the caller's local steps.
+constexpr std::uint64_t kLocalIndex = UINT64_MAX;
+
 using DirectorySet = std::set<std::uint64_t>;
 
 // Steps in which the same directories have all of one group.
@@ -24,6 +27,10 @@ struct CopySet {
   StepRange steps;
   DirectorySet directories;
 };
+
+std::size_t count_committed_copies(const DirectorySet& directories) {
+  return directories.size() - directories.count(kLocalIndex);
+}
 
 struct StoredGroup {
   PartitionGroup partitions;
@@ -60,9 +67,13 @@ std::vector<CopySet> find_copy_sets(PartitionRanges& partitions, PartitionGroup 
 // By partition count.
 using Layouts = std::map<std::uint32_t, std::vector<StoredGroup>>;
 
-Layouts find_layouts(const CommitRecord& record, std::uint32_t group_host_count) {
+Layouts find_layouts(const CommitRecord& record, std::uint32_t group_host_count, const StepsByPartition& local_steps) {
   std::map<std::uint32_t, PartitionRanges> ranges;
   for (const CommittedRange& range : record.ranges) ranges[range.partition_count][range.partition].push_back(range);
+  for (const auto& [key, steps] : local_steps) {
+    for (const StepRange range : steps.get_ranges())
+      ranges[key.first][key.second].push_back({kLocalIndex, key.first, key.second, range.begin, range.end});
+  }
   Layouts layouts;
   for (auto& [partition_count, partitions] : ranges) {
     if (partitions.size() < partition_count) continue;
@@ -78,13 +89,20 @@ Layouts find_layouts(const CommitRecord& record, std::uint32_t group_host_count)
 using GroupsByCopySet =
     std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, DirectorySet>, std::vector<PartitionGroup>>;
 
-// Adds the steps outside `covered_steps` in which all groups have `copy_count` copies.
-void add_complete_steps(const Layouts::mapped_type& layout, std::size_t copy_count, std::uint64_t step_count,
+struct CopyRequirement {
+  bool is_local = false;
+  std::size_t committed_count = 0;
+};
+
+// Adds the steps outside `covered_steps` in which all groups have the `required` copies.
+void add_complete_steps(const Layouts::mapped_type& layout, CopyRequirement required, std::uint64_t step_count,
                         StepSet& covered_steps, GroupsByCopySet& groups) {
   StepSet excluded_steps = covered_steps;
   for (const StoredGroup& group : layout) {
     for (const CopySet& copy_set : group.copy_sets) {
-      if (copy_set.directories.size() < copy_count) excluded_steps.insert(copy_set.steps);
+      if ((required.is_local && !copy_set.directories.contains(kLocalIndex)) ||
+          count_committed_copies(copy_set.directories) < required.committed_count)
+        excluded_steps.insert(copy_set.steps);
     }
   }
   const StepSet added_steps = excluded_steps.get_complement(step_count);
@@ -117,14 +135,15 @@ std::uint64_t divide_rounding_up(std::uint64_t dividend, std::uint64_t divisor) 
 }  // namespace
 
 std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& record, std::uint32_t group_host_count,
-                                                       std::uint64_t extent_count) {
-  const Layouts layouts = find_layouts(record, group_host_count);
+                                                       std::uint64_t extent_count,
+                                                       const StepsByPartition& local_steps) {
+  const Layouts layouts = find_layouts(record, group_host_count, local_steps);
   StepSet covered_steps;
   GroupsByCopySet groups_by_copy_set;
   // An earlier job can have left one copy of a step that a later one has replicated with another partition count.
-  for (const std::size_t copy_count : {2, 1}) {
+  for (const CopyRequirement required : {CopyRequirement{true, 2}, {true, 0}, {false, 2}, {false, 1}}) {
     for (const auto& [partition_count, layout] : layouts) {
-      add_complete_steps(layout, copy_count, record.step_count, covered_steps, groups_by_copy_set);
+      add_complete_steps(layout, required, record.step_count, covered_steps, groups_by_copy_set);
     }
   }
   if (covered_steps.count_steps() != record.step_count) {
@@ -147,7 +166,7 @@ std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& recor
         const OutputRange range{first_step + step_count * index / step_range_count,
                                 first_step + step_count * (index + 1) / step_range_count, partition_count,
                                 list_partitions(std::span(groups).subspan(first_group, group_count))};
-        ranges.push_back({range, directories.size()});
+        ranges.push_back({range, std::max<std::size_t>(count_committed_copies(directories), 1)});
       }
     }
   }

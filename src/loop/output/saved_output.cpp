@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/assert.hpp"
 #include "loop/recovery/snapshot.hpp"
 #include "rankscan/status.hpp"
-#include "storage/catalog/coverage.hpp"
+#include "storage/local_output.hpp"
 #include "storage/output_ranges.hpp"
 
 namespace rankscan {
@@ -18,9 +17,7 @@ struct detail::SavedOutputState {
   std::vector<storage::Directory> directories;
   storage::SavedRun run;
   loop::Snapshot snapshot;
-  std::optional<storage::CommitRecord> commit_record{};
-  StepsByPartition present_steps{};     // The committed steps in the directories' files.
-  std::uint64_t mean_extent_bytes = 1;  // In those files.
+  std::optional<storage::LocalOutput> local_output{};  // Set if the run has a commit record.
 };
 
 struct OutputCursor::State {
@@ -48,29 +45,6 @@ bool has_steps(const StepsByPartition& stored_steps, const OutputRange& range, s
   });
 }
 
-// Files are matched by their names, so that they may have been copied from several directories into one.
-void find_committed_files(detail::SavedOutputState& state) {
-  std::map<std::uint64_t, std::uint64_t> file_sizes;  // By file id.
-  storage::visit_readable_directories(state.directories, [&](const storage::Directory& directory) {
-    if (!state.commit_record) state.commit_record = find_commit_record(directory, state.run.manifest.run_id);
-    for (const std::string& name : directory.list_files()) {
-      if (!storage::parse_part_name(name)) continue;
-      file_sizes[storage::hash_text(name)] = directory.read_status(name).value_or(storage::FileStatus()).byte_count;
-    }
-  });
-  if (!state.commit_record) return;
-  std::uint64_t byte_count = 0;
-  std::uint64_t extent_count = 0;
-  for (const storage::CommittedRange& range : state.commit_record->ranges) {
-    const auto file = file_sizes.find(range.file_id);
-    if (file == file_sizes.end()) continue;
-    state.present_steps[{range.partition_count, range.partition}].insert({range.first_step, range.end_step});
-    byte_count += std::exchange(file->second, 0);
-    extent_count += range.end_step - range.first_step;
-  }
-  state.mean_extent_bytes += byte_count / std::max<std::uint64_t>(extent_count, 1);
-}
-
 }  // namespace
 
 SavedOutput loop::open_saved_output(std::vector<storage::Directory> directories, std::optional<storage::SavedRun> run,
@@ -79,7 +53,7 @@ SavedOutput loop::open_saved_output(std::vector<storage::Directory> directories,
   RANKSCAN_ASSERT(run && run->checkpoint);
   Snapshot snapshot = decode_checkpoint_state(run->checkpoint->step, std::exchange(run->checkpoint->state, {}));
   detail::SavedOutputState state{std::move(directories), std::move(*run), std::move(snapshot)};
-  if (state.run.is_finished) find_committed_files(state);
+  if (state.run.is_finished) state.local_output = find_local_output(state.directories, state.run.manifest);
   return SavedOutput(std::make_shared<const detail::SavedOutputState>(std::move(state)));
 }
 
@@ -114,25 +88,27 @@ std::uint64_t SavedOutput::get_saved_step_count() const noexcept { return state_
 std::uint64_t SavedOutput::get_digest() const noexcept { return state_->snapshot.digest; }
 std::span<const std::byte> SavedOutput::get_carry() const noexcept { return state_->snapshot.carry; }
 bool SavedOutput::has_earlier_format() const noexcept { return !state_->run.manifest.needs_commit_record; }
-bool SavedOutput::has_commit_record() const noexcept { return state_->commit_record.has_value(); }
+bool SavedOutput::has_commit_record() const noexcept { return state_->local_output.has_value(); }
 
 std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_bytes,
                                                           std::uint64_t min_range_count) const {
   return convert_errors([&] {
-    const std::optional<storage::CommitRecord>& record = state_->commit_record;
-    if (!record) throw std::runtime_error("the run has no commit record, which says where its output is stored");
+    const std::optional<storage::LocalOutput>& output = state_->local_output;
+    if (!output) throw std::runtime_error("the run has no commit record, which says where its output is stored");
     const storage::Manifest& manifest = state_->run.manifest;
-    std::uint64_t extent_count = range_bytes / state_->mean_extent_bytes;
-    if (min_range_count > 1 && !record->ranges.empty())
+    std::uint64_t extent_count = range_bytes / output->mean_extent_bytes;
+    const storage::CommitRecord& record = output->commit_record;
+    if (min_range_count > 1 && !record.ranges.empty())
       extent_count =
-          std::min(extent_count, manifest.step_count * record->ranges.front().partition_count / min_range_count);
-    return divide_committed_output(*record, manifest.group_host_count, std::max<std::uint64_t>(extent_count, 1));
+          std::min(extent_count, manifest.step_count * record.ranges.front().partition_count / min_range_count);
+    return divide_committed_output(record, manifest.group_host_count, std::max<std::uint64_t>(extent_count, 1),
+                                   output->steps);
   });
 }
 
 bool SavedOutput::are_ranges_undivided(std::span<const OutputRange> ranges) const {
   std::map<std::uint64_t, StepsByPartition> directories;
-  for (const storage::CommittedRange& range : state_->commit_record.value().ranges)
+  for (const storage::CommittedRange& range : state_->local_output.value().commit_record.ranges)
     directories[range.directory_index][{range.partition_count, range.partition}].insert(
         {range.first_step, range.end_step});
   return std::ranges::all_of(ranges, [&](const OutputRange& range) {
@@ -142,7 +118,8 @@ bool SavedOutput::are_ranges_undivided(std::span<const OutputRange> ranges) cons
 }
 
 bool SavedOutput::contains_range(const OutputRange& range) const {
-  return range.partition_count != 0 && has_steps(state_->present_steps, range, get_step_count());
+  return range.partition_count != 0 && state_->local_output &&
+         has_steps(state_->local_output->steps, range, get_step_count());
 }
 
 OutputCursor SavedOutput::make_cursor(std::vector<OutputRange> ranges) const {

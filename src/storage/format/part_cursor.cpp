@@ -6,7 +6,8 @@
 namespace rankscan::storage {
 
 void PartCursor::advance_to_step(const Manifest& manifest, std::uint64_t step) {
-  while (block && (block->get_steps().end <= step || !block->belongs_to(manifest))) {
+  while (block && (block->get_steps().end <= step || !block->belongs_to(manifest) ||
+                   std::pair(block->header.partition_count, block->header.partition) != partition)) {
     block = reader.read_next_block();
     has_read_index = false;
   }

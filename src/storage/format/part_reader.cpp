@@ -52,6 +52,8 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
 
 PartReader::PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes, bool keeps_file_open)
     : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
+  if (const std::optional<PartName> part = parse_part_name(name_); part && part->kind != PartKind::kRecomputed)
+    partition_ = part->partition;
   run_unless_damaged([&] { status_ = directory.read_status(name_); });
   file_bytes_ = status_ ? status_->byte_count : 0;
 }
@@ -85,7 +87,7 @@ std::optional<StoredBlock> PartReader::read_next_block() {
     BlockHeader& header = block.header;
     block.file_offset = next_block_offset_;
     if (read_file(block.file_offset, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header) &&
-        header.is_valid(block.file_offset)) {
+        header.is_valid(block.file_offset) && header.partition == partition_.value_or(header.partition)) {
       next_block_offset_ += get_block_bytes(header.payload_bytes, header.step_count);
       return block;
     }
@@ -140,6 +142,13 @@ std::vector<Extent> PartReader::read_index(const StoredBlock& block) {
     extents.push_back({offset, byte_count, entry.get_checksum(), entry.get_input_bytes()});
     offset += byte_count;
   }
+  return extents;
+}
+
+std::vector<Extent> PartReader::read_intact_extents(const StoredBlock& block) {
+  std::vector<Extent> extents = read_index(block);
+  if (!std::ranges::all_of(extents, [&](const Extent& extent) { return verify_extent(block, extent); }))
+    extents.clear();
   return extents;
 }
 

@@ -46,6 +46,7 @@ class PartReader {
   [[nodiscard]] std::string get_path() const { return directory_->get_path(name_); }
   // As of the construction. The reader ignores what is appended later.
   [[nodiscard]] const std::optional<FileStatus>& get_status() const noexcept { return status_; }
+  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return file_bytes_; }
 
   // Lets all later reads come from the device. prefetch() then reads a range with one request.
   void bypass_page_cache(DeviceBuffer& buffer) { device_reader_.emplace(*directory_, name_, buffer); }
@@ -55,10 +56,12 @@ class PartReader {
   // Continues with the blocks that begin between two file offsets.
   void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset, bool is_version_1 = false);
 
-  // Returns nullopt at the end of the file.
+  // Returns nullopt at the end of the file. Another partition's block, as from a misdirected write, is corruption.
   [[nodiscard]] std::optional<StoredBlock> read_next_block();
   // Returns an extent for each of the block's steps, or none if its index is corrupt.
   [[nodiscard]] std::vector<Extent> read_index(const StoredBlock& block);
+  // The same, but none unless all are intact.
+  [[nodiscard]] std::vector<Extent> read_intact_extents(const StoredBlock& block);
   [[nodiscard]] bool verify_extent(const StoredBlock& block, Extent extent);
   // Returns the next bytes of `extent` and removes them from it. They are valid until the next call of any method, and
   // empty only if the extent is empty or unreadable.
@@ -74,6 +77,7 @@ class PartReader {
 
   const Directory* directory_;
   std::string name_;
+  std::optional<std::uint32_t> partition_;  // Of all blocks, if the name determines it.
   std::size_t buffer_bytes_;
   bool keeps_file_open_;
   std::optional<FileStatus> status_;

@@ -210,5 +210,20 @@ TEST_F(SavedOutput, ACorruptCheckpointDoesNotHideTheEarlierStepsThatAResumeSaves
   EXPECT_EQ(check_saved_output(lose_power(config)), 6);
 }
 
+TEST_F(SavedOutput, AnotherPartitionsBlockIsNeverReturnedAndAResumeReplacesIt) {
+  for (const std::size_t offset : {std::size_t{0}, storage::kBlockAlignment}) {
+    disk = std::make_shared<ModelDisk>();
+    config = {.disks = {disk, disk}, .resume = true, .max_step_bytes = 90};
+    run_until_step(kModelStepCount);
+    const std::vector<std::byte> other = disk->read_files().at("/data/output/part-00002");
+    ASSERT_GT(other.size(), offset + storage::kBlockAlignment);
+    disk->edit_file(kPartPath,
+                    [&](auto& bytes) { std::copy_n(&other[offset], storage::kBlockAlignment, &bytes.at(offset)); });
+    EXPECT_THAT([&] { check_saved_output(config); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("part-00001")));
+    expect_complete_output();
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::test
