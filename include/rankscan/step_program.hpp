@@ -74,7 +74,8 @@ struct StepLoopOptions {
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
   std::function<bool()> is_stop_requested{};
-  // Called before the first step and after each recovery, with the next step. It may make collective calls.
+  // Called with the next step: before the first, and whenever steps are repeated, as after a recovery or for lost
+  // output. It may make collective calls.
   std::function<void(std::uint64_t first_step)> on_start{};
   // Called after each batch, and after the last checkpoint. It must not make collective calls.
   std::function<void(const StepLoopProgress&)> on_progress{};

@@ -102,6 +102,10 @@ class LoopRunner {
                                                  std::span<const std::byte> initial) const;
   [[nodiscard]] std::uint64_t hash_carry(std::span<const std::byte> carry) const;
   Snapshot restore_state(std::uint64_t max_step, bool is_for_all_ranks = false);
+  // It follows each restore_state(), since a program may keep the position of the next step.
+  void announce_start(std::uint64_t step) {
+    if (context_.options.on_start) context_.invoke_callback(context_.options.on_start, step);
+  }
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   Status explain_verification_error(const VerificationError& error);
   JobRequest agree_on_halt_request();
@@ -168,9 +172,7 @@ bool LoopRunner::run_and_save_steps() {
   Snapshot start = restore_state(output_.open(creates_store ? hash_carry(entry_.get_initial_carry()) : 0));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
-  if (options.on_start) {
-    context_.invoke_callback(options.on_start, start.step);
-  }
+  announce_start(start.step);
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
   const std::uint64_t end_step = request == JobRequest::kNone ? options.step_count : start.step;
   result_ = run_steps(std::move(start), end_step);
@@ -178,7 +180,9 @@ bool LoopRunner::run_and_save_steps() {
   if (result_.step == options.step_count) entry_.record_last_step();
 
   const auto repeat_steps = [this](storage::StepRange steps) {
-    return run_steps(restore_state(steps.begin), steps.end).step == steps.end;
+    Snapshot state = restore_state(steps.begin);
+    announce_start(state.step);
+    return run_steps(std::move(state), steps.end).step == steps.end;
   };
   const bool is_complete =
       request == JobRequest::kNone && result_.step == options.step_count && output_.commit(result_, repeat_steps);
@@ -286,9 +290,8 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
 Status LoopRunner::explain_verification_error(const VerificationError& error) {
   pipeline_.reset();  // All ranks have the same uncommitted batches.
   const std::uint64_t step = error.get_step();
-  const StepLoopOptions& options = context_.options;
   Snapshot snapshot = restore_state(step, /*is_for_all_ranks=*/true);
-  if (options.on_start) context_.invoke_callback(options.on_start, snapshot.step);
+  announce_start(snapshot.step);
   if (snapshot.step < step) {
     snapshot = pipeline_.emplace(silent_context_.emplace(context_).context, snapshot, step).run_steps();
     pipeline_.reset();

@@ -205,7 +205,10 @@ class ReplayWorker {
     begin_sampling();
   }
 
+  // A further call in one epoch precedes the recomputation of lost output, which is no new attempt.
   void on_start(std::uint64_t first_step) {
+    const std::uint64_t recovery_count = communicator_.get_recovery_count();
+    if (std::exchange(started_recovery_count_, recovery_count) == recovery_count) return;
     check_job_memory({rules_->get_source().get_book_count(), config_.machine_rank_count},
                      config_.available_memory_bytes);
     if (is_reporter_) claim_reporting();
@@ -337,6 +340,7 @@ class ReplayWorker {
   bool is_reporter_ = false;
   bool is_complete_ = false;
   std::uint64_t reported_attempt_id_ = 0;
+  std::optional<std::uint64_t> started_recovery_count_;
   std::uint64_t earlier_sent_bytes_ = 0;         // Before the latest recovery.
   std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
   std::optional<ReplayProgressBar> progress_bar_;
