@@ -45,6 +45,7 @@ void FileCatalog::configure(Manifest manifest, std::function<bool(std::uint32_t)
   if (manifest.run_id != manifest_.run_id) clear();
   manifest_ = std::move(manifest);
   includes_partition_ = std::move(includes_partition);
+  for (auto& [name, file] : files_) file.may_hide_error = true;
 }
 
 void FileCatalog::scan_files(const Scan& scan) {
@@ -101,6 +102,9 @@ bool FileCatalog::scan_file(const std::string& name, CatalogFile& file, const Sc
     if (!directory_.flush_file(name)) {
       file = {};  // The device may have lost blocks that it had returned.
       return true;
+    }
+    if (std::exchange(file.may_hide_error, false)) {
+      for (Segment& segment : file.segments) segment.is_verified &= segment.end_offset <= file.synced_bytes;
     }
     file.synced_bytes = file.listed_bytes;
   }
@@ -166,9 +170,8 @@ void FileCatalog::read_segment(PartReader& reader, const Segment& segment, Block
   reader.prefetch(segment.begin_offset, std::min(segment.end_offset - segment.begin_offset, kMaxSegmentBytes));
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     if (!is_usable(*block)) continue;
-    const std::vector<Extent> extents = reader.read_index(*block);
-    const auto is_intact = [&](const Extent& extent) { return reader.verify_extent(*block, extent); };
-    if (extents.empty() || !std::ranges::all_of(extents, is_intact)) continue;
+    const std::vector<Extent> extents = reader.read_intact_extents(*block);
+    if (extents.empty()) continue;
     Segment intact = make_segment(*block);
     intact.is_verified = true;
     for (std::size_t index = 0; index < extents.size(); ++index)

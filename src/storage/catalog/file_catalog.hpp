@@ -58,7 +58,7 @@ class FileCatalog {
 
   explicit FileCatalog(const Directory& directory) : directory_(directory) {}
 
-  // The catalog covers the files whose name has a partition for which includes_partition returns true.
+  // Begins an epoch. The catalog covers the files whose name has a partition for which includes_partition returns true.
   void configure(Manifest manifest, std::function<bool(std::uint32_t partition)> includes_partition);
   void scan_files(const Scan& scan);
   // Lets the next scan read everything again.
@@ -73,6 +73,9 @@ class FileCatalog {
     std::uint64_t listed_bytes = 0;
     std::uint64_t synced_bytes = 0;
     bool is_foreign = false;  // It has a block of another run.
+    // Its writer may have died after its fsync had taken the only report of a failed write-back. The blocks beyond
+    // synced_bytes are then read again after the next synchronisation, which keeps that read out of the failover.
+    bool may_hide_error = false;
     std::vector<Segment> segments;
   };
 

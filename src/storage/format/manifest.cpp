@@ -74,7 +74,8 @@ Manifest parse_fields(const Json& object) {
                     .partition_count = object.value("partition_count", 0U),
                     .group_host_count = object.value("group_host_count", std::uint16_t{0}),
                     .needs_commit_record = object.value("needs_commit_record", false),
-                    .directory_id = parse_id(object.at("directory_id"))};
+                    .directory_id = parse_id(object.at("directory_id")),
+                    .is_before_version_4 = object.at("version") < 4};
   for (const auto& parameter : object.at("identity").items()) {
     manifest.identity.emplace_back(parameter.key(), parameter.value().get<std::string>());
   }
@@ -281,6 +282,15 @@ void publish_manifest(const Directory& directory, Manifest manifest) {
   manifest.directory_id = generate_random_id();
   directory.create();
   directory.publish_file(kManifestName, encode_manifest(manifest));
+}
+
+void upgrade_manifest(const Directory& directory) try {
+  const std::optional<Manifest> manifest = read_manifest(directory);
+  if (manifest && manifest->is_before_version_4)
+    directory.publish_file(kManifestName, encode_manifest(*manifest), ExistingFile::kReplace);
+} catch (const std::system_error& error) {
+  // No block can be added to a read-only directory, in which a resume may still verify a finished run.
+  if (!is_write_forbidden(error)) throw;
 }
 
 }  // namespace rankscan::storage

@@ -1,4 +1,4 @@
-// manifest.json, which describes an output directory and assigns it to one run. It is created once and never changes.
+// manifest.json, which describes an output directory and assigns it to one run. Its fields never change.
 #pragma once
 
 #include <cstdint>
@@ -48,7 +48,8 @@ struct Manifest {
   std::string metadata;
   // The launchers of the job that created the directory. Their restarted ranks continue the run without `resume`.
   std::vector<std::uint64_t> launch_ids;
-  std::uint64_t directory_id = 0;  // Random. Hosts with different ids do not share the directory.
+  std::uint64_t directory_id = 0;    // Random. Hosts with different ids do not share the directory.
+  bool is_before_version_4 = false;  // Of the file from which it was read.
   std::optional<Version1Parts> version_1_parts;
   RunIdentity added_identity;          // Of the options that made this manifest. It is stored as a part of `identity`.
   bool has_complete_identity = false;  // Likewise. It is not stored.
@@ -93,5 +94,7 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
 // Creates the directory and, unless it has one, its manifest, with a new directory_id.
 void publish_manifest(const Directory& directory, Manifest manifest);
+// Gives a manifest of release 0.3 or earlier version 4, which those releases refuse. They would misread today's blocks.
+void upgrade_manifest(const Directory& directory);
 
 }  // namespace rankscan::storage

@@ -177,7 +177,7 @@ std::optional<DirectoryFile> Directory::reopen_file(std::string_view name) const
   return DirectoryFile(*this, path, static_cast<int>(result));
 }
 
-void Directory::publish_file(std::string_view name, std::span<const std::byte> content) const {
+void Directory::publish_file(std::string_view name, std::span<const std::byte> content, ExistingFile existing) const {
   std::optional<DirectoryFile> file;
   while (!file) file = create_file(fmt::format("{}.{:016x}.tmp", name, generate_random_id()));
   const std::string path = get_path(name);
@@ -193,7 +193,8 @@ void Directory::publish_file(std::string_view name, std::span<const std::byte> c
     file->append(content);
     file->sync();
     const auto rename_file = [&](FileSystem& file_system) {
-      return file_system.rename_exclusively(temporary_path, path);
+      return existing == ExistingFile::kKeep ? file_system.rename_exclusively(temporary_path, path)
+                                             : file_system.rename_file(temporary_path, path);
     };
     if (run_operation("create", path, EEXIST, rename_file) < 0) remove_temporary_file();
   } catch (const std::system_error&) {
@@ -215,12 +216,11 @@ void Directory::sync() const {
   if (descriptor >= 0) sync_existing_file(DirectoryFile(*this, path_, descriptor));
 }
 
-// The file system may be read-only, or have no fsync for directories. Nothing more can be done then.
+// EINVAL means that the file system has no fsync, as for the directories of SMB and all of SquashFS. EROFS is a
+// failure: a healthy read-only mount returns 0, and ext4 returns EROFS once it has aborted and dropped writes.
 void Directory::sync_existing_file(const DirectoryFile& file) const {
-  run_operation("synchronise", file.path_, EINVAL, [&](FileSystem& file_system) {
-    const FileSystem::Result result = file_system.sync_file(file.descriptor_);
-    return result == -EROFS ? 0 : result;
-  });
+  run_operation("synchronise", file.path_, EINVAL,
+                [&](FileSystem& file_system) { return file_system.sync_file(file.descriptor_); });
 }
 
 void Directory::sync_with_ancestors() const {

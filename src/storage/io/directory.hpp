@@ -18,6 +18,8 @@ namespace rankscan::storage {
 
 class Directory;
 
+enum class ExistingFile : std::uint8_t { kKeep, kReplace };
+
 // Unlike a File, it can only append, and each operation passes through the FileSystem and the watchdog of its
 // Directory, which must outlive it.
 class DirectoryFile {
@@ -74,8 +76,9 @@ class Directory {
   [[nodiscard]] std::optional<DirectoryFile> create_file(std::string_view name) const;
   // For a file that this process has created. Returns nullopt if it is missing.
   [[nodiscard]] std::optional<DirectoryFile> reopen_file(std::string_view name) const;
-  // Atomically and durably creates a file with this content, unless the file exists.
-  void publish_file(std::string_view name, std::span<const std::byte> content) const;
+  // Atomically and durably creates a file with this content.
+  void publish_file(std::string_view name, std::span<const std::byte> content,
+                    ExistingFile existing = ExistingFile::kKeep) const;
   void remove_file(std::string_view name) const;
   // Makes the directory's entries durable.
   void sync() const;

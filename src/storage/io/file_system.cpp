@@ -107,6 +107,10 @@ class KernelFileSystem final : public FileSystem {
     if (result != -EPERM && result != -EOPNOTSUPP && result != -ENOSYS) return result;
     // Some FUSE file systems have neither. A job that loses this race fails when it checks the manifest again.
     if (::access(new_path.c_str(), F_OK) == 0) return -EEXIST;
+    return rename_file(old_path, new_path);
+  }
+
+  Result rename_file(const std::string& old_path, const std::string& new_path) override {
     return retry_on_interrupt([&] { return ::rename(old_path.c_str(), new_path.c_str()); });
   }
 

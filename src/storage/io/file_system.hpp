@@ -48,6 +48,8 @@ class FileSystem {
   virtual Result create_directory(const std::string& path) = 0;
   // Fails with EEXIST if new_path exists.
   virtual Result rename_exclusively(const std::string& old_path, const std::string& new_path) = 0;
+  // Replaces new_path if it exists.
+  virtual Result rename_file(const std::string& old_path, const std::string& new_path) = 0;
   virtual Result remove_file(const std::string& path) = 0;
 };
 

@@ -16,8 +16,18 @@ std::filesystem::path get_stored_path(const char* name) {
   return std::filesystem::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name;
 }
 
+// Release 0.3 reads versions up to 3, and would take the records that a resume has added for its own.
+void expect_upgraded_manifest(const nlohmann::json& stored, const std::filesystem::path& directory) {
+  const auto manifest = nlohmann::json::parse(read_file(directory / "manifest.json"));
+  EXPECT_GE(manifest["version"], 4);
+  for (const auto& field : stored.items()) {
+    if (field.key() == "version" || field.key() == "checksum") continue;
+    EXPECT_EQ(manifest[field.key()], field.value()) << field.key();
+  }
+}
+
 // Resumes a copy of a stored run. Its records must end up equal to those of an uninterrupted run, and its old files
-// unchanged.
+// unchanged, apart from the version of an earlier manifest.
 nlohmann::json resume_stored_run(const char* name, const std::string& options, std::vector<std::string> arguments,
                                  int saved_step = 32) {
   const TemporaryDirectory resumed_directory;
@@ -31,7 +41,14 @@ nlohmann::json resume_stored_run(const char* name, const std::string& options, s
   EXPECT_EQ(result["first_step"], saved_step);
   EXPECT_EQ(result["verified"], true);
   EXPECT_EQ(describe_records(resumed_directory.get_path()), describe_records(new_directory.get_path()));
-  EXPECT_THAT(hash_files(resumed_directory.get_path()), testing::IsSupersetOf(hash_files(get_stored_path(name))));
+  std::map<std::string, std::size_t> stored_hashes = hash_files(get_stored_path(name));
+  const auto stored_manifest =
+      nlohmann::json::parse(read_file(get_stored_path(name) / "manifest.json"), nullptr, false);
+  if (stored_manifest.is_object() && stored_manifest["version"] < 4) {
+    expect_upgraded_manifest(stored_manifest, resumed_directory.get_path());
+    stored_hashes.erase("manifest.json");
+  }
+  EXPECT_THAT(hash_files(resumed_directory.get_path()), testing::IsSupersetOf(stored_hashes));
   // The old records were used, and not computed again.
   std::filesystem::remove(resumed_directory.get_path() / "part-00001");
   EXPECT_EQ(run_rankscan("records --check", {resumed_directory.get_path()}).exit_status, 1);
@@ -210,8 +227,12 @@ TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
     EXPECT_GE(parse_replay_result(result)["first_step"], saved_step);
   const TemporaryDirectory new_directory;
   run_replay("-n 1 --generate 280 --seed 7 --books 3 --steps 2000", {"--output", new_directory.get_path()});
-  for (const char* host : {"0", "1"})
+  for (const char* host : {"0", "1"}) {
     EXPECT_EQ(describe_records(directory.get_path() / host), describe_records(new_directory.get_path()));
+    expect_upgraded_manifest(
+        nlohmann::json::parse(read_file(get_stored_path("0.3.0/local-run") / host / "manifest.json")),
+        directory.get_path() / host);
+  }
 }
 
 TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {

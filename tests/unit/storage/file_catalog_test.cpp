@@ -1,7 +1,7 @@
 // What a catalog counts as durable.
 #include "storage/catalog/file_catalog.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "storage/format/part_writer.hpp"
 #include "unit/storage/model_file_system.hpp"
@@ -33,6 +33,49 @@ TEST(FileCatalog, ABlockIsDurableOnceItIsVerifiedAndSynchronisedAndStaysSoWhileI
   EXPECT_EQ(append_and_scan(ScanDepth::kSync), 3);
   EXPECT_EQ(append_and_scan(ScanDepth::kVerify), 3);
   EXPECT_EQ(append_and_scan(ScanDepth::kSync), 5);
+}
+
+// The device drops the block from its cache, and reports that to the writer's fsync alone.
+TEST(FileCatalog, ABlockThatWasReadBackBeforeItsWriterDiedIsReadAgainAfterItsSynchronisation) {
+  const auto disk = std::make_shared<test::ModelDisk>();
+  test::ModelFileSystem file_system(disk);
+  const Directory directory(file_system, "/output");
+  directory.create();
+  PartWriter writer(directory, PartKind::kOutput);
+  FileCatalog catalog(directory);
+  const auto begin_epoch = [&] {
+    catalog.configure({.step_count = 9}, [](std::uint32_t /*partition*/) { return true; });
+  };
+  begin_epoch();
+  BlockBuffer block;
+  for (const ScanDepth depth : {ScanDepth::kSync, ScanDepth::kVerify}) {
+    const std::uint64_t step = depth == ScanDepth::kSync ? 0 : 1;
+    block.reset(step);
+    block.close_extent();
+    writer.append_block(block, 0, 1);
+    catalog.scan_files({depth, step + 1});
+  }
+  disk->fail_writeback(disk->list_paths("/output/part-").at(0), kBlockAlignment);
+  ASSERT_THROW(writer.sync_files(), std::system_error);
+  begin_epoch();
+  catalog.scan_files({ScanDepth::kSync, 2});
+  const std::vector<CommittedRange> ranges = catalog.list_ranges(true);
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges.front().end_step, 1);
+}
+
+// After an abort, ext4 answers each fsync with EROFS.
+TEST(FileCatalog, AnAbortedFileSystemMakesNothingDurable) {
+  test::ModelFileSystem file_system(std::make_shared<test::ModelDisk>());
+  const Directory directory(file_system, "/output");
+  directory.create();
+  directory.publish_file("file", {});
+  int operation_count = 0;
+  file_system.before_operation = [&] { return ++operation_count > 1 ? EROFS : 0; };  // The first opens the file.
+  const auto is_refused = testing::ThrowsMessage<std::system_error>(testing::HasSubstr("cannot synchronise"));
+  EXPECT_THAT([&] { directory.sync(); }, is_refused);
+  operation_count = 0;
+  EXPECT_THAT([&] { directory.flush_file("file"); }, is_refused);
 }
 
 }  // namespace

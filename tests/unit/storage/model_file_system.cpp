@@ -283,14 +283,20 @@ Result ModelFileSystem::create_directory(const std::string& path) {
   return run_operation([&] { return create_inode(path, true); });
 }
 
+Result ModelFileSystem::move_inode(const std::string& old_path, const std::string& new_path) {
+  if (!disk_->names_.contains(old_path)) return -ENOENT;
+  EXPECT_EQ(disk_->names_.at(old_path)->creator, this) << old_path;
+  disk_->names_[new_path] = disk_->names_.extract(old_path).mapped();
+  return 0;
+}
+
 Result ModelFileSystem::rename_exclusively(const std::string& old_path, const std::string& new_path) {
-  return run_operation([&] {
-    if (disk_->names_.contains(new_path)) return -EEXIST;
-    if (!disk_->names_.contains(old_path)) return -ENOENT;
-    EXPECT_EQ(disk_->names_.at(old_path)->creator, this) << old_path;
-    disk_->names_[new_path] = disk_->names_.extract(old_path).mapped();
-    return 0;
-  });
+  return run_operation([&] { return disk_->names_.contains(new_path) ? -EEXIST : move_inode(old_path, new_path); });
+}
+
+Result ModelFileSystem::rename_file(const std::string& old_path, const std::string& new_path) {
+  EXPECT_TRUE(new_path.ends_with("/manifest.json")) << new_path;
+  return run_operation([&] { return move_inode(old_path, new_path); });
 }
 
 Result ModelFileSystem::remove_file(const std::string& path) {

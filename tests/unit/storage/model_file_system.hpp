@@ -99,6 +99,7 @@ class ModelFileSystem final : public storage::FileSystem {
   Result list_directory(const std::string& path, std::vector<std::string>& names) override;
   Result create_directory(const std::string& path) override;
   Result rename_exclusively(const std::string& old_path, const std::string& new_path) override;
+  Result rename_file(const std::string& old_path, const std::string& new_path) override;
   Result remove_file(const std::string& path) override;
 
   // After is_killed is set: returns once the operations that it interrupts have had their effect.
@@ -110,6 +111,7 @@ class ModelFileSystem final : public storage::FileSystem {
   Result run_operation(
       const std::function<Result()>& operation, const std::function<void(int)>& on_fault = [](int) {});
   Result create_inode(const std::string& path, bool is_directory);
+  Result move_inode(const std::string& old_path, const std::string& new_path);
   Result open_inode(const std::string& path);
 
   std::shared_ptr<ModelDisk> disk_;
