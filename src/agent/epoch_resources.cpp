@@ -50,8 +50,10 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   config.settings.is_oversubscribed = host_.cores.is_oversubscribed;
   config.settings.link_local_interface = transport::get_link_local_interface();
   // Another launcher's host count is not known in advance.
-  if (options.network.spans_machines)
-    config.settings.job_machine_count = options.host_count > 0 ? options.host_count : options.job.rank_count;
+  if (options.network.spans_machines) {
+    config.settings.initial_machine_count = options.host_count > 0 ? options.host_count : options.job.rank_count;
+    config.settings.job_machine_count = std::max(config.settings.initial_machine_count, host_.job_host_count);
+  }
   config.is_subgroup = !is_job_communicator_;
   detail::HostResources& resources = config.settings.resources;
   for (const int core : host_.cores.cores) {
@@ -92,6 +94,7 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::M
   if (options.network.spans_machines) {
     for (const protocol::Peer& peer : membership.hosts) host_names.push_back(transport::format_address(peer.address));
   }
+  if (is_job_communicator_) host_.job_host_count = static_cast<int>(membership.hosts.size());
   protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
   std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership);

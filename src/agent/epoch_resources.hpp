@@ -17,6 +17,7 @@ struct HostResources {
   HostCores cores;  // Known before a communicator has all its members.
   JobOverlays overlays;
   bool has_rank_mapping_limit = false;  // Of any rank that has connected.
+  int job_host_count = 1;               // Of those with ranks in the latest epoch of the job's communicator.
 };
 
 class EpochResources final : public protocol::EpochDriver {

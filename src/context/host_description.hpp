@@ -21,7 +21,9 @@ struct HostDescription {
   std::array<std::uint8_t, 16> ip{};
   std::uint16_t port = 0;
   std::uint32_t link_local_interface = 0;
-  int job_machine_count = 1;      // With which the job was started. Virtual nodes are one machine.
+  // Those that have ranks of the job, but at least initial_machine_count. Virtual nodes are one machine.
+  int job_machine_count = 1;
+  int initial_machine_count = 1;  // With which the job was started.
   bool has_shared_cores = false;  // The host has more ranks than the job may use cores.
   bool is_draining = false;
   std::uint16_t agent_port = 0;

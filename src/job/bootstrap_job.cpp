@@ -5,10 +5,10 @@
 
 #include <climits>
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "job/foreign_job.hpp"
+#include "system/process_info.hpp"
 #include "system/random_id.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
@@ -26,10 +26,8 @@ std::string get_host_name() {
 
 // Ranks can share an agent if they share a kernel and a network namespace. RANKSCAN_HOST splits such a group.
 std::string get_machine_identity(const Environment& environment) {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   std::error_code error;
-  return fmt::format("{} {} {} {}", get_host_name(), boot_id,
+  return fmt::format("{} {} {} {}", get_host_name(), get_boot_id(),
                      std::filesystem::read_symlink("/proc/self/ns/net", error).string(),
                      environment("RANKSCAN_HOST").value_or(""));
 }

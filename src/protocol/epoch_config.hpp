@@ -67,6 +67,7 @@ struct EpochSettings {
   bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.
   bool is_oversubscribed = false;           // This host has more ranks than cores.
   int job_machine_count = 1;                // See detail::HostDescription.
+  int initial_machine_count = 1;            // Likewise.
   std::uint32_t link_local_interface = 0;   // See transport::get_link_local_interface.
   detail::HostResources resources{};
   plan::PlanSettings plan;

@@ -51,6 +51,7 @@ HostDescription Lane::describe_host() const {
           address.port,
           settings.link_local_interface,
           settings.job_machine_count,
+          settings.initial_machine_count,
           settings.is_oversubscribed,
           region.get_job_request().is_host_draining.load(),
           region.get_agent_address(settings.host).port,

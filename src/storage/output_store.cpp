@@ -10,8 +10,10 @@
 #include "base/assert.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
+#include "storage/format/checksum.hpp"
 #include "storage/format/partition_groups.hpp"
 #include "system/diagnostic.hpp"
+#include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::storage {
@@ -34,13 +36,14 @@ Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
           .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,
-          .has_mark = detail::get_loop_state(communicator).history->directory_keys->has_marks()};
+          .has_mark = detail::get_loop_state(communicator).history->directory_keys->has_marks(),
+          .boot_hash = get_boot_id().empty() ? 0 : hash_text(get_boot_id())};
 }
 
-std::uint32_t get_required_copy_count(const OutputOptions& options, const detail::HostDescription& host) {
+std::uint32_t get_copy_count(const OutputOptions& options) {
   if (options.copy_count < 1)
     throw std::invalid_argument(fmt::format("the output's copy_count is {}; expected at least 1", options.copy_count));
-  return host.job_machine_count == 1 ? 1 : static_cast<std::uint32_t>(options.copy_count);
+  return static_cast<std::uint32_t>(options.copy_count);
 }
 
 std::optional<StorageHost> identify_disk(Communicator& communicator, const MountKey& mount) {
@@ -56,7 +59,7 @@ Manifest make_new_manifest(const OutputOptions& options, std::uint64_t step_coun
                            const detail::HostDescription& host) {
   Manifest manifest = make_manifest(options, step_count, static_cast<int>(map.partition_count));
   if (options.has_partition_groups)
-    manifest.group_host_count = std::min<std::uint32_t>(host.job_machine_count, kMaxGroupHostCount);
+    manifest.group_host_count = std::min<std::uint32_t>(host.initial_machine_count, kMaxGroupHostCount);
   return manifest;
 }
 
@@ -101,7 +104,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
       replicator_(io_,
                   {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
                    environment_.scan_thread_count, environment_.input, environment_.max_send_time},
-                  get_required_copy_count(options, environment_.describe_host())),
+                  get_copy_count(options)),
       checkpointer_(io_, files_, replicator_, options.checkpoint_interval, step_count) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
   manifest_.metadata = std::string();
@@ -113,7 +116,7 @@ StepRange OutputStore::open() {
   commit_task_ = nullptr;
   replicator_.end_epoch();
   queue_.discard_unverified_steps();
-  OpenedDirectories opened = validator_.open_directories();
+  OpenedDirectories opened = validator_.open_directories(replicator_.get_requested_copy_count());
   manifest_.set_start(opened.run_start);
   manifest_.version_1_parts = opened.version_1_parts;
 

@@ -146,6 +146,15 @@ bool has_runnable_thread(pid_t process) {
   return false;
 }
 
+const std::string& get_boot_id() {
+  static const std::string boot_id = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  return boot_id;
+}
+
 FileDescriptor open_process_descriptor(pid_t process) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
 }

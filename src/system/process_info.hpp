@@ -30,6 +30,9 @@ std::optional<ProcessExit> find_failed_exit(pid_t process);
 // uninterruptible system call can prevent that for any time. The status is 0 if the kernel does not reveal it.
 std::optional<ProcessExit> find_pending_exit(pid_t process);
 
+// Equal for all processes of one running kernel, also in containers. Empty if /proc does not have it.
+const std::string& get_boot_id();
+
 // See pidfd_open(2). On failure the result is closed, and errno is set.
 FileDescriptor open_process_descriptor(pid_t process);
 

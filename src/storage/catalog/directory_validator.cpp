@@ -62,6 +62,7 @@ struct DirectoryValidator::LeaderReport {
   std::uint32_t rank = 0;
   std::int32_t host_index = 0;
   std::uint64_t location_key = 0;  // Of the host and the path.
+  std::uint64_t boot_hash = 0;
   std::uint64_t launch_id = 0;
   std::uint64_t job_id = 0;         // See Launch.
   std::uint64_t directory_key = 0;  // Equal for a directory and its copies. 0 if it has no manifest.
@@ -103,7 +104,7 @@ std::uint64_t DirectoryValidator::get_location_key() const {
   return hash_text(fmt::format("{} {}", io_.group.get_host_index(), directory_->get_path()));
 }
 
-OpenedDirectories DirectoryValidator::open_directories() {
+OpenedDirectories DirectoryValidator::open_directories(std::uint32_t copy_count) {
   const std::uint64_t location_key = get_location_key();
   const bool is_leader = io_.group.scan_last(location_key) != location_key;
   Findings findings = inspect_directories(is_leader, true);
@@ -131,7 +132,7 @@ OpenedDirectories DirectoryValidator::open_directories() {
       .is_new_run = is_new_run,
       .checkpoint_step = std::ranges::max(reports, {}, &LeaderReport::checkpoint_step).checkpoint_step,
       .version_1_parts = std::prev(std::ranges::upper_bound(reports, rank, {}, &LeaderReport::rank))->version_1_parts,
-      .layout = find_layout(reports)};
+      .layout = find_layout(reports, copy_count)};
   is_directory_shared_ = result.layout.get_nodes()[result.layout.find_node(rank)].is_shared;
   return result;
 }
@@ -193,6 +194,7 @@ DirectoryValidator::Findings DirectoryValidator::inspect_directories(bool is_lea
     report.host_index = io_.group.get_host_index();
     report.location_key = get_location_key();
     if (is_directory_shared_) report.is_known_shared = 1;
+    report.boot_hash = launch_.boot_hash;
     report.launch_id = launch_.id;
     report.job_id = launch_.job_id;
     report.is_resumed = is_resumed_ ? 1 : 0;
@@ -340,7 +342,8 @@ void DirectoryValidator::create_directories(const Findings& findings, bool is_fi
 }
 
 // Collective.
-StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& reports) const {
+StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& reports,
+                                              std::uint32_t copy_count) const {
   std::vector<DirectoryUser> users;
   std::vector<std::uint32_t> first_ranks;
   std::vector<std::uint32_t> node_indices;
@@ -348,12 +351,12 @@ StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& r
   for (const LeaderReport& report : reports) {
     const auto [node, is_new] =
         nodes_by_location.try_emplace(report.location_key, static_cast<std::uint32_t>(users.size()));
-    if (is_new) users.push_back({report.rank, report.host_index, report.directory_key});
+    if (is_new) users.push_back({report.rank, report.host_index, report.boot_hash, report.directory_key});
     users[node->second].is_known_shared = users[node->second].is_known_shared || report.is_known_shared != 0;
     first_ranks.push_back(report.rank);
     node_indices.push_back(node->second);
   }
-  return {find_shared_directories(io_, directory_, users),
+  return {find_shared_directories(io_, directory_, users, copy_count),
           std::move(first_ranks),
           std::move(node_indices),
           {manifest_->partition_count, io_.group.get_rank_count()}};

@@ -18,6 +18,7 @@ struct Launch {
   bool is_restarted = false;  // An earlier process of this job may have created the directory.
   std::uint64_t job_id = 0;   // Like `id`, but equal for all launchers of the job, even later ones. 0 if there is none.
   bool has_mark = false;      // A mark tells which loop of the program this is.
+  std::uint64_t boot_hash = 0;  // Equal for the launchers of one machine. 0 if it is unknown.
 };
 
 struct OpenedDirectories {
@@ -43,7 +44,7 @@ class DirectoryValidator {
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
-  OpenedDirectories open_directories();
+  OpenedDirectories open_directories(std::uint32_t copy_count);
 
  private:
   struct LeaderReport;
@@ -61,7 +62,7 @@ class DirectoryValidator {
   void supersede_earlier_runs(Findings& findings) const;
   [[nodiscard]] bool can_join_other_job(const Findings& findings) const;
   void create_directories(const Findings& findings, bool is_first_only);
-  [[nodiscard]] StorageLayout find_layout(const std::vector<LeaderReport>& reports) const;
+  [[nodiscard]] StorageLayout find_layout(const std::vector<LeaderReport>& reports, std::uint32_t copy_count) const;
 
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;

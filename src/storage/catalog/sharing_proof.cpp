@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <set>
@@ -50,11 +51,28 @@ std::vector<std::uint32_t> probe_directories(const CollectiveIo& io, const std::
   return io.group.all_gather<std::uint32_t>({&found_index, own != users.end() ? 1U : 0U});
 }
 
+// Merges the machines of any two nodes with equal keys, unless that key is 0. Returns the machine count.
+std::uint32_t merge_machines(std::span<StorageNode> nodes, const std::function<std::uint64_t(std::size_t)>& get_key) {
+  std::map<std::uint64_t, const StorageNode*> first_nodes;  // By key.
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (get_key(index) == 0) continue;
+    const std::uint32_t first = first_nodes.try_emplace(get_key(index), &nodes[index]).first->second->machine_index;
+    const std::uint32_t own = nodes[index].machine_index;
+    if (first == own) continue;
+    for (StorageNode& node : nodes) node.machine_index = node.machine_index == own ? first : node.machine_index;
+  }
+  std::map<std::uint32_t, std::uint32_t> indices;
+  for (StorageNode& node : nodes)
+    node.machine_index =
+        indices.try_emplace(node.machine_index, static_cast<std::uint32_t>(indices.size())).first->second;
+  return static_cast<std::uint32_t>(indices.size());
+}
+
 }  // namespace
 
 std::vector<StorageNode> find_shared_directories(const CollectiveIo& io,
                                                  const std::shared_ptr<const Directory>& directory,
-                                                 std::span<const DirectoryUser> users) {
+                                                 std::span<const DirectoryUser> users, std::uint32_t copy_count) {
   std::set<std::uint64_t> keys;
   for (const DirectoryUser& user : users) keys.insert(user.directory_key);
   std::vector<std::uint32_t> found_indices(users.size());
@@ -62,21 +80,30 @@ std::vector<StorageNode> find_shared_directories(const CollectiveIo& io,
   if (keys.size() < users.size()) found_indices = probe_directories(io, directory, users);
 
   std::vector<StorageNode> nodes;
-  std::map<int, std::uint32_t> machine_indices;  // By host.
-  std::vector<bool> is_shared;                   // By directory.
+  std::vector<std::set<int>> directory_hosts;
+  std::set<std::uint32_t> known_shared_indices;
+  std::set<int> hosts;
   for (std::uint32_t index = 0; index < users.size(); ++index) {
     const DirectoryUser& user = users[index];
     const std::uint32_t found = found_indices.at(index);
-    if (found == index) is_shared.push_back(false);
+    if (found == index) directory_hosts.emplace_back();
     const auto directory_index =
-        found == index ? static_cast<std::uint32_t>(is_shared.size() - 1) : nodes.at(found).directory_index;
-    if (user.is_known_shared || users[found].host_index != user.host_index) is_shared[directory_index] = true;
-    const auto machine =
-        machine_indices.try_emplace(user.host_index, static_cast<std::uint32_t>(machine_indices.size()));
-    nodes.push_back({user.leader_rank, machine.first->second, directory_index});
+        found == index ? static_cast<std::uint32_t>(directory_hosts.size() - 1) : nodes.at(found).directory_index;
+    directory_hosts[directory_index].insert(user.host_index);
+    hosts.insert(user.host_index);
+    if (user.is_known_shared) known_shared_indices.insert(directory_index);
+    nodes.push_back({user.leader_rank, static_cast<std::uint32_t>(user.host_index), directory_index});
   }
-  for (StorageNode& node : nodes) node.is_shared = is_shared[node.directory_index];
-  return nodes;
+  // A directory that only some hosts see may be the local disk of a machine with several launchers.
+  for (StorageNode& node : nodes) {
+    node.is_shared = known_shared_indices.contains(node.directory_index) ||
+                     (hosts.size() > 1 && directory_hosts[node.directory_index] == hosts);
+  }
+  merge_machines(nodes,
+                 [&](std::size_t index) { return nodes[index].is_shared ? 0 : nodes[index].directory_index + 1; });
+  std::vector<StorageNode> merged = nodes;
+  const std::uint32_t machine_count = merge_machines(merged, [&](std::size_t index) { return users[index].boot_hash; });
+  return machine_count >= std::max(copy_count, 2U) ? merged : nodes;
 }
 
 }  // namespace rankscan::storage

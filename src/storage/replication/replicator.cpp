@@ -43,6 +43,7 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
                                                  const detail::HostDescription& host, std::uint64_t checkpoint_step,
                                                  IoThread::Ticket ticket) {
   step_count_ = manifest.step_count;
+  rule_.copy_count = host.job_machine_count == 1 ? 1 : requested_copy_count_;
   rule_.group_host_count = manifest.group_host_count;
   layout_ = std::move(layout);
   node_index_ = layout_.find_node(io_.group.get_rank());

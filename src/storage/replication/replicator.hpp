@@ -20,7 +20,7 @@ class Replicator {
   using Clock = std::chrono::steady_clock;
 
   Replicator(const CollectiveIo& io, NodeService::Environment environment, std::uint32_t copy_count)
-      : io_(io), environment_(std::move(environment)), rule_{copy_count} {}
+      : io_(io), environment_(std::move(environment)), requested_copy_count_(copy_count) {}
 
   void end_epoch() noexcept;
   // Collective, once all ranks' writes have ended. It lists the files after every rank's task `ticket`. Before
@@ -30,6 +30,8 @@ class Replicator {
                                        IoThread::Ticket ticket);
   [[nodiscard]] const StorageLayout& get_layout() const noexcept { return layout_; }
   [[nodiscard]] bool is_leader() const noexcept { return service_ != nullptr; }
+  [[nodiscard]] std::uint32_t get_requested_copy_count() const noexcept { return requested_copy_count_; }
+  // Of this epoch. It is 1 while the job has one machine.
   [[nodiscard]] std::uint32_t get_copy_count() const noexcept { return rule_.copy_count; }
   // False if no output can be saved in this epoch.
   [[nodiscard]] bool has_enough_machines() const noexcept {
@@ -112,6 +114,7 @@ class Replicator {
 
   CollectiveIo io_;
   NodeService::Environment environment_;
+  std::uint32_t requested_copy_count_;
   CopyRule rule_;
   std::uint64_t step_count_ = 0;
   StorageLayout layout_;

@@ -25,6 +25,7 @@ struct ReadResult {
 ReadResult read_local_ranges(const Disks& disks) {
   std::deque<ModelFileSystem> file_systems(disks.begin(), disks.end());
   std::vector<storage::Directory> directories;
+  directories.reserve(disks.size());
   for (ModelFileSystem& file_system : file_systems) directories.emplace_back(file_system, kModelDirectory);
   ReadResult result;
   for (const storage::Directory& directory : directories) {

@@ -218,14 +218,17 @@ void ModelJob::start_process(std::uint32_t rank) {
       .has_partition_groups = config.has_partition_groups};
   const auto describe_host = [this, host, host_count = static_cast<int>(config.disks.size())] {
     return detail::HostDescription{.ip = get_server_address().ip,
-                                   .job_machine_count = host_count,
+                                   .job_machine_count = static_cast<int>(config.disks.size()),
+                                   .initial_machine_count = host_count,
                                    .has_shared_cores = host == 1,
                                    .is_draining = draining_host == host};
   };
   process->store = std::make_unique<storage::OutputStore>(
       storage::StoreEnvironment{.group = std::move(group),
                                 .file_system = &process->file_system,
-                                .launch = {launch_id_, processes_[rank] != nullptr},
+                                .launch = {.id = launch_id_,
+                                           .is_restarted = processes_[rank] != nullptr,
+                                           .boot_hash = config.boot_hashes.empty() ? 0 : config.boot_hashes.at(host)},
                                 .max_blocking_time = std::chrono::milliseconds(1),
                                 .describe_host = describe_host,
                                 .input = make_input_access(host),
@@ -387,6 +390,17 @@ void ModelJob::kill_host(int host, std::function<void()> before_restart) {
     if (config.hosts[rank] == host) processes_[rank]->file_system.is_killed = true;
   }
   restart_actions_.push_back(std::move(before_restart));
+}
+
+void ModelJob::add_host(std::shared_ptr<ModelDisk> disk, std::uint32_t rank) {
+  {
+    const std::scoped_lock lock(mutex_);
+    restart_actions_.emplace_back([this, disk = std::move(disk), rank] {
+      config.hosts.at(rank) = static_cast<int>(config.disks.size());
+      config.disks.push_back(disk);
+    });
+  }
+  kill_rank(rank);
 }
 
 void ModelJob::kill_job() {

@@ -31,6 +31,7 @@ struct ModelJobConfig {
   // The second half of each extent is the partition's input, of which these hosts have copies.
   std::set<int> input_hosts{};
   std::chrono::nanoseconds max_send_time = std::chrono::hours(1);
+  std::vector<std::uint64_t> boot_hashes{};  // By host. Hosts with equal ones are launchers of one machine.
 };
 
 // The output of all ranks in the steps before step_count.
@@ -66,6 +67,8 @@ class ModelJob {
   // Kills the host's ranks. Before they restart, the job calls `before_restart`, which may change the config.
   void kill_host(int host, std::function<void()> before_restart);
   void kill_job();
+  // Moves `rank` to a new host with `disk`. The other ranks keep their processes.
+  void add_host(std::shared_ptr<ModelDisk> disk, std::uint32_t rank);
   // For `before_restart`: later processes have another launch id.
   void replace_launcher() { launch_id_ = generate_random_id(); }
   // Lets them complete all file operations that they had queued. Returns at once.

@@ -193,5 +193,36 @@ TEST_F(Replication, AReaderRefusesARunWithoutItsCommitRecordUnlessPartialOutputI
   expect_refusal("no intact commit record");
 }
 
+TEST_F(Replication, AJobThatGrowsFromOneMachineStoresTwoCopies) {
+  ModelJob job({.disks = {disks[0]}, .hosts = {0, 0, 0}, .copy_count = 2});
+  std::atomic<bool> has_grown = false;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(2, index, [&] {
+      if (job.saved_step == 0 || has_grown.exchange(true)) return 0;
+      job.add_host(disks[1], 2);
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  ASSERT_TRUE(has_grown);
+  expect_committed_output(job.config);
+}
+
+// Hosts 0 and 1 are launchers of one machine, with one directory or with two.
+TEST_F(Replication, TheOtherMachineHasACopyOfWhatTwoLaunchersOfOneMachineStore) {
+  for (const bool has_one_directory : {true, false}) {
+    SCOPED_TRACE(has_one_directory);
+    for (auto& disk : config.disks) disk = std::make_shared<ModelDisk>();
+    if (has_one_directory) {
+      config.disks[1] = config.disks[0];
+    } else {
+      config.boot_hashes = {1, 1, 2};
+    }
+    ASSERT_EQ(ModelJob(config).run().message(), "");
+    for (const Disks& remaining : {Disks{config.disks[2]}, {config.disks[0], config.disks[1]}})
+      EXPECT_EQ(check_saved_output({.disks = remaining}), kModelStepCount);
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::test
