@@ -4,7 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
+#include "cli/input_identity.hpp"
+#include "cli/migration/stored_run.hpp"
+#include "rankscan/data_set.hpp"
 #include "rankscan/step_loop.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/decimal.hpp"
@@ -26,33 +30,59 @@ RunIdentity describe_events(replay::ReplayConfig config, const replay::EventSour
   return std::move(output.identity);
 }
 
-// For events that some hosts learn only in the job.
-RunIdentity describe_options(const replay::ReplayConfig& config) {
+RunIdentity describe_files(const replay::ReplayConfig& config, const replay::TradeInput& files,
+                           const replay::EventSource* source) {
+  if (config.input_form == InputForm::kDeliveredFiles) return replay::describe_trade_input(files);
+  const std::string input_id = source == nullptr ? std::string(protocol::kUnknownValue)
+                                                 : std::to_string(get_input_id(source->get_reader().get_summary()));
+  return {{"fingerprint of --trades", input_id}};
+}
+
+std::string describe_opening_books(const replay::InputConfig& input) {
+  if (input.opening_file.empty()) return "no books";
+  const std::string books = replay::format_books_file(replay::read_books_file(input.opening_file));
+  return fmt::format("books with the hash {:016x}", replay::hash_closing_text(books));
+}
+
+// Two conversions of the same events can differ in their keys, steps and partitions, and a job reads only one.
+std::string describe_shards(const replay::InputConfig& input, bool are_events_known) {
+  if (!are_events_known) return std::string(protocol::kUnknownValue);
+  return fmt::format("{:016x}", DataSet::open_local(input.trade_file).get_fingerprint());
+}
+
+RunIdentity describe_rules(const replay::ReplayConfig& config, const replay::EventSource* source) {
+  if (config.input_form == InputForm::kDirect || config.input_form == InputForm::kLegacyShards) {
+    return describe_events(config, *source);
+  }
   RunIdentity identity = replay::describe_surcharge(config.surcharge);
   identity.emplace_back("--fee-bps", replay::format_decimal(config.input.fee_rate.numerator, replay::kFeeBpsDecimals));
   identity.emplace_back(replay::kStepCountName, std::to_string(config.step_count));
-  if (!config.input.opening_file.empty()) {
-    const std::string books = replay::format_books_file(replay::read_books_file(config.input.opening_file));
-    identity.emplace_back("--opening", fmt::format("books with the hash {:016x}", replay::hash_closing_text(books)));
+  if (config.input_form == InputForm::kShards) {
+    identity.emplace_back("conversion of the shards", describe_shards(config.input, source != nullptr));
   }
   return identity;
 }
 
-RunIdentity describe_input(const replay::ReplayConfig& config, const replay::TradeInput& files,
-                           const replay::EventSource* source) {
-  if (config.input_form == InputForm::kDirect || config.input_form == InputForm::kLegacyShards) {
-    return describe_events(config, *source);
-  }
-  RunIdentity identity;
+// A host that does not know its events would match the job of any night, and write that night's results to its own
+// paths. So it requires the other hosts to have each path that the job would overwrite.
+void add_path_labels(const replay::ReplayConfig& config, const replay::TradeInput& files,
+                     protocol::JobIdentity& identity) {
+  const bool is_input_unknown = protocol::has_unknown_value(identity);
+  const auto add_destination = [&](const char* option, const std::string& path, bool is_required) {
+    if (path.empty()) return;
+    identity.parameters.push_back(
+        {fmt::format("the path of {} (equal on a host without the shards' .commit file)", option),
+         is_required ? protocol::abbreviate_value(path) : protocol::make_label_value(path)});
+  };
+  add_destination("--closing", config.closing_path, is_input_unknown);
+  add_destination("--output", config.output_directory,
+                  is_input_unknown && replay::inspect_directory_content(config).has_run);
   if (config.input_form == InputForm::kDeliveredFiles) {
-    identity = replay::describe_trade_input(files);
-  } else {
-    const std::string input_id = source == nullptr ? std::string(protocol::kUnknownValue)
-                                                   : std::to_string(get_input_id(source->get_reader().get_summary()));
-    identity = {{"input fingerprint (of --trades, or --seed and --books)", input_id}};
+    add_trade_path_labels(files.paths, identity);
+  } else if (!files.paths.empty()) {
+    // The directory of a converted input may differ between hosts.
+    add_trade_path_labels({std::filesystem::path(config.input.trade_file).filename()}, identity);
   }
-  std::ranges::copy(describe_options(config), std::back_inserter(identity));
-  return identity;
 }
 
 }  // namespace
@@ -61,20 +91,28 @@ protocol::JobIdentity make_replay_identity(const replay::ReplayConfig& config, c
                                            const replay::EventSource* source) {
   protocol::JobIdentity identity;
   std::vector<protocol::JobParameter>& parameters = identity.parameters;
-  if (!files.paths.empty())
+  if (!files.paths.empty()) {
     parameters.push_back({"--trades", kFormNames.at(static_cast<std::size_t>(config.input_form))});
-  for (const auto& [name, value] : describe_input(config, files, source)) {
+    add_input_parameters(describe_files(config, files, source), identity);
+  }
+  add_input_parameters({{"--opening", describe_opening_books(config.input)}}, identity);
+  for (const auto& [name, value] : describe_rules(config, source)) {
     if (name == replay::kStepCountName && config.step_count == 0) continue;
-    parameters.push_back({name.starts_with("--") ? name : "the " + name, protocol::abbreviate_value(value)});
+    parameters.push_back({format_parameter_name(name), protocol::abbreviate_value(value)});
   }
   parameters.push_back({"--window", config.window == kAutoWindow ? "auto" : std::to_string(config.window)});
   parameters.push_back({"--commit", config.is_blocking ? "blocking" : "deferred"});
   if (config.partition_count != 0) parameters.push_back({"--partitions", std::to_string(config.partition_count)});
-  if (!config.output_directory.empty()) parameters.push_back({"--output", "a directory"});
+  if (!config.output_directory.empty()) {
+    parameters.push_back({"--output", "a directory"});
+    parameters.push_back({"--output-copies", std::to_string(config.output_copy_count)});
+  }
   if (!config.export_directory.empty()) {
     const bool is_csv = config.export_format == replay::ExportFormat::kCsv;
     parameters.push_back({"--export", is_csv ? "a directory of CSV files" : "a directory of Parquet files"});
+    parameters.push_back({"the encoder of --export", protocol::abbreviate_value(config.encoder_version)});
   }
+  add_path_labels(config, files, identity);
   return identity;
 }
 

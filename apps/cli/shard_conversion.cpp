@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/field_codec.hpp"
+#include "cli/input_identity.hpp"
 #include "cli/worker_job.hpp"
 #include "replay/event_source.hpp"
 #include "replay/ingest/ingest.hpp"
@@ -88,9 +89,8 @@ protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const S
     identity.parameters.push_back({"--generate", fmt::format("{} with --seed {} and --books {}", events->event_count,
                                                              events->seed, events->book_count)});
   } else {
-    for (const auto& [name, value] : replay::describe_trade_input(input)) {
-      identity.parameters.push_back({"the " + name, protocol::abbreviate_value(value)});
-    }
+    add_input_parameters(replay::describe_trade_input(input), identity);
+    add_trade_path_labels(input.paths, identity);
   }
   identity.parameters.insert(identity.parameters.end(), {{"--ranks", std::to_string(shards.partition_count)},
                                                          {"--steps", std::to_string(shards.step_count)},

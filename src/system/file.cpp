@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -217,6 +218,13 @@ std::vector<std::byte> read_whole_file(const std::filesystem::path& path) {
   std::vector<std::byte> bytes(file.get_size());
   bytes.resize(file.read_at(0, bytes));
   return bytes;
+}
+
+bool is_network_file_system_type(std::uint32_t type) noexcept {
+  // NFS, CIFS, SMB2, Ceph, Lustre, GPFS and BeeGFS. FUSE can be anything.
+  constexpr std::array<std::uint32_t, 7> kTypes{0x6969,     0xff534d42, 0xfe534d42, 0x00c36400,
+                                                0x0bd00bd0, 0x47504653, 0x19830326};
+  return std::ranges::count(kTypes, type) != 0;
 }
 
 void sync_parent_directory(const std::filesystem::path& path) {

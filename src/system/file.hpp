@@ -69,6 +69,9 @@ class File {
 
 [[nodiscard]] std::vector<std::byte> read_whole_file(const std::filesystem::path& path);
 
+// Whether a file system with this statfs::f_type is known to show the same files to several machines.
+[[nodiscard]] bool is_network_file_system_type(std::uint32_t type) noexcept;
+
 // Makes the creation or renaming of `path` durable.
 void sync_parent_directory(const std::filesystem::path& path);
 

@@ -16,7 +16,7 @@ namespace rankscan::transport {
 static_assert(std::endian::native == std::endian::little, "integers on the wire are little-endian");
 
 // Increment it with any incompatible change to a message of any layer.
-inline constexpr std::uint8_t kProtocolVersion = 8;
+inline constexpr std::uint8_t kProtocolVersion = 9;
 
 enum class DatagramKind : std::uint8_t { kEpoch = 'E', kControl = 'C', kRejection = 'R' };
 

@@ -3,14 +3,10 @@
 // host that may be lost.
 #include "replay/ingest/copy_comparison.hpp"
 
-#include <fmt/format.h>
-
 #include <atomic>
 #include <future>
 #include <system_error>
 #include <vector>
-
-#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -21,7 +17,7 @@ constexpr std::uint64_t kNoSignature = 0;
 }  // namespace
 
 void CopyComparison::start_hashing() {
-  if (part_ids_.empty()) return;
+  if (file_count_ == 0) return;
   std::call_once(hashing_flag_, [this] {
     hashing_thread_ = std::jthread([this](const std::stop_token& stop_token) { hash_own_copies(stop_token); });
   });
@@ -30,13 +26,13 @@ void CopyComparison::start_hashing() {
 // The spool remembers each copy that is equal. One with the survey's signature may be shared, so only the host that has
 // surveyed it reads it here, and only from a local disk.
 void CopyComparison::hash_own_copies(const std::stop_token& stop_token) try {
-  for (std::size_t task = 0; task < part_ids_.size() && !stop_token.stop_requested(); ++task) {
-    const PlannedFile& file = plan_.files[get_file_index(task)];
+  for (std::size_t task = 0; task < file_count_ && !stop_token.stop_requested(); ++task) {
+    const PlannedFile& file = plan_.files[task];
     if (file.version.ranges.empty() || !is_file_available(file.input, false)) continue;
     const std::string& path = file.input.get_data_path();
     if (read_file_signature(path, plan_.has_hashes) != file.version.ranges[0].signature ||
         (file.is_surveyed_here && is_on_local_file_system(path))) {
-      static_cast<void>(spool_.verify_local_copy(get_file_index(task)));
+      static_cast<void>(spool_.verify_local_copy(task));
     }
   }
 } catch (const std::exception&) {
@@ -46,14 +42,14 @@ void CopyComparison::hash_own_copies(const std::stop_token& stop_token) try {
 // Returns the signature of this host's copy, or kNoSignature if it has no readable one. It does not read a copy with
 // `verified_signature`.
 std::uint64_t CopyComparison::compare_local_copy(std::size_t task, std::uint64_t verified_signature) {
-  const PlannedFile& file = plan_.files[get_file_index(task)];
+  const PlannedFile& file = plan_.files[task];
   if (file.version.ranges.empty() || !is_file_available(file.input, false)) return kNoSignature;
   try {
     const std::uint64_t signature = read_file_signature(file.input.get_data_path(), plan_.has_hashes);
-    return signature == verified_signature ? signature : spool_.verify_local_copy(get_file_index(task));
+    return signature == verified_signature ? signature : spool_.verify_local_copy(task);
   } catch (const std::system_error& error) {
     // No row comes from this copy unless a later parse verifies it, so a failed disk must not refuse the input.
-    print_diagnostic(fmt::format("warning: this host's copy of {} is not compared: {}", file.input.path, error.what()));
+    warn_of_unreadable_copy(file.input, error.what());
     return kNoSignature;
   }
 }
@@ -71,13 +67,27 @@ void CopyComparison::compare_other_copies(std::span<const TaskResult> results) {
 }
 
 SideTasks CopyComparison::make_tasks() {
-  SideTasks side{.get_locality = [this](std::size_t task) { return spool_.get_locality(part_ids_[task]); },
+  SideTasks side{.get_locality = get_locality_,
                  .run_task = [this](std::size_t task) { return encode_fields(compare_local_copy(task, kNoSignature)); },
                  .check_results = std::bind_front(&CopyComparison::compare_other_copies, this)};
-  for (std::size_t task = 0; task < part_ids_.size(); ++task) {
-    side.tasks.push_back({plan_.files[get_file_index(task)].input.path});
+  for (std::size_t task = 0; task < file_count_; ++task) {
+    side.tasks.push_back({plan_.files[task].input.path});
   }
   return side;
+}
+
+void compare_all_copies(StageRunner& stages, const InputPlan& plan) {
+  if (stages.has_one_host()) return;
+  const auto get_locality = [&plan](std::size_t file_index) {
+    const PlannedFile& file = plan.files[file_index];
+    if (!is_file_available(file.input, false)) return TaskLocality::kUnavailable;
+    return file.is_surveyed_here ? TaskLocality::kPreferred : TaskLocality::kAvailable;
+  };
+  RowSpool spool(plan, plan.schema, {}, false);  // It only verifies copies.
+  CopyComparison comparison(plan, spool, plan.files.size(), get_locality);
+  const Stage stage{.name = "compare", .tasks = {}, .is_saved = false, .waits_for_disk = true};
+  std::ignore = stages.run_stage(
+      stage, [](const TaskContext& /*context*/) { return false; }, comparison.make_tasks());
 }
 
 }  // namespace rankscan::replay

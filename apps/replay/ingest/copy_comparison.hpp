@@ -1,8 +1,9 @@
-// Compares every host's copy of each file with the version that was parsed.
+// Compares every host's copy of each file with the version that the events are made of.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -14,9 +15,11 @@ namespace rankscan::replay {
 
 class CopyComparison {
  public:
-  // `part_ids` has one parsed part of each file to compare, and the versions in `plan` are complete.
-  CopyComparison(const InputPlan& plan, RowSpool& spool, std::vector<std::size_t> part_ids)
-      : plan_(plan), spool_(spool), part_ids_(std::move(part_ids)) {}
+  // It compares the first `file_count` files of `plan`, whose versions are complete. get_locality(file_index) prefers
+  // the host that has already verified its copy.
+  CopyComparison(const InputPlan& plan, RowSpool& spool, std::size_t file_count,
+                 std::function<TaskLocality(std::size_t)> get_locality)
+      : plan_(plan), spool_(spool), file_count_(file_count), get_locality_(std::move(get_locality)) {}
 
   // Any task may call it. A thread then hashes the copies that only this host can verify, while other stages run.
   void start_hashing();
@@ -24,18 +27,19 @@ class CopyComparison {
   [[nodiscard]] SideTasks make_tasks();
 
  private:
-  [[nodiscard]] std::size_t get_file_index(std::size_t task) const {
-    return spool_.get_part(part_ids_[task]).file_index;
-  }
   void hash_own_copies(const std::stop_token& stop_token);
   std::uint64_t compare_local_copy(std::size_t task, std::uint64_t verified_signature);
   void compare_other_copies(std::span<const TaskResult> results);
 
   const InputPlan& plan_;
   RowSpool& spool_;
-  std::vector<std::size_t> part_ids_;
+  std::size_t file_count_;
+  std::function<TaskLocality(std::size_t)> get_locality_;
   std::once_flag hashing_flag_;
   std::jthread hashing_thread_;
 };
+
+// Collective. The comparison as a stage of its own, for a job that parses nothing. `plan` has the hashes of all files.
+void compare_all_copies(StageRunner& stages, const InputPlan& plan);
 
 }  // namespace rankscan::replay

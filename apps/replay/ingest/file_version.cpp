@@ -1,7 +1,6 @@
 #include "replay/ingest/file_version.hpp"
 
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
@@ -16,25 +15,17 @@
 #include "replay/input/input_stream.hpp"
 
 namespace rankscan::replay {
-namespace {
 
-constexpr std::uint32_t kZfsMagic = 0x2fc12fc1;
-constexpr std::array<std::uint32_t, 7> kLocalFileSystemTypes{EXT4_SUPER_MAGIC,     XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                                             F2FS_SUPER_MAGIC,     kZfsMagic,       TMPFS_MAGIC,
-                                                             OVERLAYFS_SUPER_MAGIC};
-
-// Disks that are cloned from one image have equal inodes and times, so a local file system is identified by its machine
-// and device. Any other may be shared, and has another device number on each machine, so only its type counts.
+// Disks that are cloned from one image have equal inodes and times, so a file system is identified by its machine and
+// device. A network file system has another device number on each machine, so only its type counts.
 std::uint64_t identify_file_system(std::uint32_t type, std::uint64_t device) {
   static const std::uint64_t boot_hash = [] {
     std::string boot_id;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
     return hash_bytes(std::as_bytes(std::span(boot_id)));
   }();
-  return std::ranges::count(kLocalFileSystemTypes, type) != 0 ? hash_object(device, boot_hash) : type;
+  return is_network_file_system_type(type) ? type : hash_object(device, boot_hash);
 }
-
-}  // namespace
 
 std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes) {
   struct stat status {};
@@ -52,7 +43,7 @@ std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_ha
 bool is_on_local_file_system(const std::filesystem::path& path) {
   struct statfs file_system {};
   return ::statfs(path.c_str(), &file_system) == 0 &&
-         std::ranges::count(kLocalFileSystemTypes, static_cast<std::uint32_t>(file_system.f_type)) != 0;
+         !is_network_file_system_type(static_cast<std::uint32_t>(file_system.f_type));
 }
 
 void RangeHasher::append_bytes(Bytes bytes) noexcept {

@@ -13,6 +13,8 @@
 
 namespace rankscan::replay {
 
+// From statfs::f_type and stat::st_dev. It is equal on two machines only if they are known to share the file system.
+[[nodiscard]] std::uint64_t identify_file_system(std::uint32_t type, std::uint64_t device);
 // A hash of the file's size, inode, times and file system. Two equal signatures show one file that has not changed, on
 // any hosts. The time of the last change of its attributes counts only if `has_hashes`, which can then show that the
 // contents are the same.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "replay/ingest/copy_comparison.hpp"
 #include "replay/ingest/reconciled_input.hpp"
 #include "replay/input/resolved_input.hpp"
 
@@ -70,7 +71,10 @@ IngestedInput run_stages(Communicator& communicator, const IngestOptions& option
   InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
   stages.begin_saving();
   if (options.resumes) {
-    if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+    if (std::optional<IngestedInput> committed = open_events(stages)) {
+      compare_all_copies(stages, plan);
+      return std::move(*committed);
+    }
     stages.load_checkpoints();
   }
   const ReconciledInput input(stages, plan);

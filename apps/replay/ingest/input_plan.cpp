@@ -1,6 +1,8 @@
 #include "replay/ingest/input_plan.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -9,6 +11,7 @@
 #include "replay/hash.hpp"
 #include "replay/ingest/stored_source.hpp"
 #include "replay/input/text.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -70,7 +73,7 @@ class InputPlanner {
   InputPlan make_plan() {
     const RunIdentity identity = describe_trade_input(input_);
     stages_.set_identity(identity);
-    Stage stage{"survey", {}, [this](std::size_t file) { return get_locality(files_[file]); }};
+    Stage stage{"survey", {}, std::bind_front(&InputPlanner::get_survey_locality, this)};
     for (const InputFile& file : files_) stage.tasks.push_back({file.path});
     if (!stages_.has_one_host()) stage.check_results = std::bind_front(&InputPlanner::check_local_sizes, this);
     stage.waits_for_disk = true;
@@ -99,6 +102,17 @@ class InputPlanner {
  private:
   [[nodiscard]] TaskLocality get_locality(const InputFile& file) const {
     return is_file_available(file, stages_.has_one_host()) ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+  }
+
+  // No later stage uses a copy that is unavailable, so this one reports any that exists.
+  [[nodiscard]] TaskLocality get_survey_locality(std::size_t file_index) {
+    const InputFile& file = files_[file_index];
+    if (is_file_available(file, stages_.has_one_host())) return TaskLocality::kAvailable;
+    const std::error_code error(errno, std::generic_category());
+    if (error != std::errc::no_such_file_or_directory && unreadable_files_.insert(file_index).second) {
+      warn_of_unreadable_copy(file, error.message());
+    }
+    return TaskLocality::kUnavailable;
   }
 
   [[nodiscard]] std::uint64_t get_range_bytes(std::uint64_t block_row_count, std::uint64_t row_bytes) const {
@@ -288,6 +302,7 @@ class InputPlanner {
   const TradeInput& input_;
   ContentHashing hashing_;
   std::vector<InputFile> files_;
+  std::unordered_set<std::size_t> unreadable_files_;  // Indices in files_.
   InputPlan plan_;
   std::vector<std::pair<std::size_t, std::uint64_t>> divisible_files_;  // Indices in the plan, and bytes of a row.
 };
@@ -311,8 +326,11 @@ InputPlan plan_input(StageRunner& stages, ContentHashing hashing) {
 }
 
 bool is_file_available(const InputFile& file, bool has_one_host) {
-  std::error_code ignored;
-  return has_one_host || fs::exists(file.get_data_path(), ignored);
+  return has_one_host || ::faccessat(AT_FDCWD, file.get_data_path().c_str(), R_OK, AT_EACCESS) == 0;
+}
+
+void warn_of_unreadable_copy(const InputFile& file, const std::string& cause) {
+  print_diagnostic(fmt::format("warning: this host's copy of {} is not compared: {}", file.path, cause));
 }
 
 }  // namespace rankscan::replay

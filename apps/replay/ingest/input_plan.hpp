@@ -58,7 +58,9 @@ struct InputPlan {
 // Throws InputError for a list of files that is invalid as a whole.
 [[nodiscard]] InputPlan plan_input(StageRunner& stages, ContentHashing hashing);
 
-// A job of one host must not wait for a missing file, so all its files count as available.
+// Whether this host may read its copy; if not, errno has the cause. A job of one host must not wait for a missing file,
+// so all its files count as available.
 [[nodiscard]] bool is_file_available(const InputFile& file, bool has_one_host);
+void warn_of_unreadable_copy(const InputFile& file, const std::string& cause);
 
 }  // namespace rankscan::replay

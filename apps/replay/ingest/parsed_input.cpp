@@ -104,7 +104,9 @@ ParsedInput::ParsedInput(StageRunner& stages, InputPlan& plan)
   stages.set_identity(plan.make_identity(input_));
   std::vector<std::size_t> first_part_ids(files.size());
   std::ranges::transform(files, first_part_ids.begin(), [](const FileProgress& file) { return file.part_ids[0]; });
-  copies_.emplace(plan, spool_, stages.has_one_host() ? std::vector<std::size_t>() : std::move(first_part_ids));
+  copies_.emplace(
+      plan, spool_, stages.has_one_host() ? 0 : files.size(),
+      [this, part_ids = std::move(first_part_ids)](std::size_t file) { return spool_.get_locality(part_ids[file]); });
   part_blocks_.resize(summaries_.size());
   layout_.files.reserve(files.size());
   std::string error;

@@ -106,15 +106,17 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now, const std::vector
   return std::nullopt;
 }
 
-// The Formation has compared the parameters of each host that has joined.
+// The Formation has compared the parameters of each host that has joined. An unknown value would admit any later host.
 JobIdentity Rendezvous::make_job_identity() const {
   std::set<std::string> names;
-  const auto add_names = [&names](const Join& join) {
-    names.insert(join.identity.rendezvous_names.begin(), join.identity.rendezvous_names.end());
+  const JobIdentity* selected = &options_.identity;
+  const auto add_identity = [&](const JobIdentity& identity) {
+    names.insert(identity.rendezvous_names.begin(), identity.rendezvous_names.end());
+    if (has_unknown_value(*selected) && !has_unknown_value(identity)) selected = &identity;
   };
-  for (const auto& [host_id, host] : hosts_) add_names(host.join);
-  for (const auto& [host_id, spare] : spares_) add_names(spare);
-  return {.parameters = options_.identity.parameters, .rendezvous_names = {names.begin(), names.end()}};
+  for (const auto& [host_id, host] : hosts_) add_identity(host.join.identity);
+  for (const auto& [host_id, spare] : spares_) add_identity(spare.identity);
+  return {.parameters = selected->parameters, .rendezvous_names = {names.begin(), names.end()}};
 }
 
 void Rendezvous::send_progress(const Join& join) {

@@ -81,6 +81,8 @@ class Formation {
   // The identifiers of listed hosts of which another incarnation has appeared since the last call.
   std::vector<int> take_replaced_hosts() { return std::exchange(replaced_hosts_, {}); }
   [[nodiscard]] const std::optional<TerminationReason>& get_termination() const { return summary_.termination; }
+  // Set once another host that is meant for this job has turned out to have other input. The caller fails the job.
+  [[nodiscard]] const std::optional<std::string>& get_disagreement() const { return disagreement_; }
   [[nodiscard]] const JobDirective& get_directive() const { return summary_.directive; }
   [[nodiscard]] bool is_any_host_waiting() const { return state_.is_waiting || summary_.is_waiting; }
   [[nodiscard]] bool has_offer() const { return state_.offer.has_value(); }
@@ -111,7 +113,9 @@ class Formation {
 
  private:
   void on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message);
-  bool refuse_other_job(const Peer& sender, const Join& join);
+  bool refuse_other_job(const Peer& sender, const Join& join, bool is_addressed);
+  [[nodiscard]] std::optional<std::string> describe_disagreement(const JobIdentity& job, const std::string& owner,
+                                                                 const Peer& sender, const Join& join) const;
   void on_refusal(const Refusal& refusal);
   void on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end);
   void on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries);
@@ -152,6 +156,7 @@ class Formation {
   std::optional<Rendezvous> rendezvous_;
   std::vector<JobInquiry> inquiries_;
   std::string identity_conflict_;  // The latest between this host and another, before the first membership.
+  std::optional<std::string> disagreement_;
   std::shared_ptr<const Membership> first_membership_;  // Built by this host, and not stored yet.
 
   std::shared_ptr<const Membership> membership_;

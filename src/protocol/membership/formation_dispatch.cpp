@@ -16,7 +16,7 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   if (is_excluded_ || first_membership_) return;
   const Peer sender{message.sender_host_id, message.sender_incarnation, source};
   if (const auto* const join = std::get_if<Join>(&message.body)) {
-    if (refuse_other_job(sender, *join)) return;
+    if (refuse_other_job(sender, *join, message.receiver_incarnation == options_.self.incarnation)) return;
     join_client_.on_join(join->destination);
   }
   if (message.sender_incarnation == options_.self.incarnation) {

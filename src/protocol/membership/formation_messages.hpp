@@ -85,9 +85,10 @@ struct Join {
 // Answers the Join of a host that belongs to another job.
 struct Refusal {
   std::string reason;
-  bool is_final = false;  // False if the sender may be about to exit, and so to free its address.
+  bool is_final = false;         // False if the sender may be about to exit, and so to free its address.
+  bool is_disagreement = false;  // Both hosts are meant for one job, which fails.
 
-  static auto get_fields(auto& self) { return std::tie(self.reason, self.is_final); }
+  static auto get_fields(auto& self) { return std::tie(self.reason, self.is_final, self.is_disagreement); }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.

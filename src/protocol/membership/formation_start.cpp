@@ -35,8 +35,33 @@ void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, con
   }
 }
 
-// Returns true if the sender belongs to another job. Nothing else of its Join then has an effect.
-bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
+// Without the sender, the job would complete with input that one of its running hosts contradicts, and no host can tell
+// whose is right. Once the job runs, and for a spare, other options are only the sender's mistake.
+std::optional<std::string> Formation::describe_disagreement(const JobIdentity& job, const std::string& owner,
+                                                            const Peer& sender, const Join& join) const {
+  const bool can_fail_job = disagreement_ || (get_phase() == JobPhase::kRunning && (!membership_ || is_member()));
+  // A host that has failed may outlast the correction of the input, and the start of the next job.
+  if (!can_fail_job || is_failure(join.response.state.termination) || !has_equal_rendezvous(job, join.identity) ||
+      !has_common_label(job, join.identity)) {
+    return std::nullopt;
+  }
+  const std::vector<std::string>& names = options_.identity.input_parameter_names;
+  const JobIdentity job_input = select_parameters(job, names);
+  const JobIdentity sender_input = select_parameters(join.identity, names);
+  // A host that lacks a converted input takes its path for a file to convert, and so contradicts nothing.
+  if (sender_input.parameters.size() != job_input.parameters.size()) return std::nullopt;
+  const std::string host_name = fmt::format("host {}", sender.host_id);
+  const std::optional<std::string> difference =
+      !membership_ && sender.host_id < options_.host_count && options_.self.host_id < options_.host_count
+          ? describe_parameter_difference(job, owner, join.identity, host_name)
+          : describe_parameter_difference(job_input, owner, sender_input, host_name);
+  if (!difference) return std::nullopt;
+  return fmt::format("the hosts disagree about their job: {}; make that equal, and run the command again on all hosts",
+                     *difference);
+}
+
+// Returns true if the sender's identity is not the job's. Nothing else of its Join then has an effect.
+bool Formation::refuse_other_job(const Peer& sender, const Join& join, bool is_addressed) {
   if (has_job_ended()) return false;
   JobIdentity identity = membership_ ? membership_->identity : options_.identity;
   if (!membership_) {
@@ -51,7 +76,15 @@ bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
   const std::optional<std::string> conflict = describe_conflict(identity, owner, join.identity, sender.host_id);
   if (!conflict) return false;
   identity_conflict_ = *conflict;
-  outbox_.emplace_back(sender, Refusal{*conflict, get_phase() == JobPhase::kRunning && (!membership_ || is_voter())});
+  const std::optional<std::string> disagreement = describe_disagreement(identity, owner, sender, join);
+  if (!disagreement) {
+    outbox_.emplace_back(sender, Refusal{*conflict, get_phase() == JobPhase::kRunning && (!membership_ || is_voter())});
+  } else if (!is_addressed) {
+    on_misaddressed_message(sender, join);  // The Join may be a delayed one of an earlier job.
+  } else {
+    if (!disagreement_) disagreement_ = disagreement;
+    outbox_.emplace_back(sender, Refusal{.reason = *disagreement, .is_disagreement = true});
+  }
   return true;
 }
 
@@ -59,11 +92,13 @@ bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
 void Formation::on_refusal(const Refusal& refusal) {
   if (membership_) return;
   identity_conflict_ = refusal.reason;
+  if (refusal.is_disagreement && !disagreement_) disagreement_ = refusal.reason;
   if (refusal.is_final && options_.contacts.size() == 1) exclude_host(refusal.reason);
 }
 
 bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& membership) const {
   if (membership_) return true;
+  if (disagreement_) return false;
   // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
   if (describe_conflict(membership.identity, "", options_.identity, options_.self.host_id)) return false;
   const bool is_stored_job = store_.find_membership(membership.job_id) != nullptr;

@@ -195,6 +195,11 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
       formation_.get_conclusion_time() == kNever && !formation_.is_excluded()) {
     formation_.exclude_host(termination_->message);
   }
+  if (const std::optional<std::string>& disagreement = formation_.get_disagreement()) {
+    record_termination({.message = *disagreement, .exit_status = EXIT_FAILURE, .is_root_cause = true});
+    if (epoch_membership_ && !driver_->is_frozen())
+      start_view_change(now, {.code = StatusCode::kRankFailed, .message = *disagreement});
+  }
   update_host_state(now);
   report_silent_neighbors(now);
   formation_.on_tick(now);

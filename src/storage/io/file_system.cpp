@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <cstdio>
 
+#include "system/file.hpp"
 #include "system/file_io.hpp"
 
 namespace rankscan::storage {
@@ -72,12 +73,9 @@ class KernelFileSystem final : public FileSystem {
   }
 
   bool is_network_file_system(const std::string& path) override {
-    // NFS, CIFS, SMB2, Ceph, Lustre, GPFS and BeeGFS. FUSE can be anything.
-    constexpr std::array<std::uint32_t, 7> kTypes{0x6969,     0xff534d42, 0xfe534d42, 0x00c36400,
-                                                  0x0bd00bd0, 0x47504653, 0x19830326};
     struct statfs fields {};
     return retry_on_interrupt([&] { return ::statfs(path.c_str(), &fields); }) == 0 &&
-           std::ranges::count(kTypes, static_cast<std::uint32_t>(fields.f_type)) != 0;
+           is_network_file_system_type(static_cast<std::uint32_t>(fields.f_type));
   }
   Result list_directory(const std::string& path, std::vector<std::string>& names) override {
     DIR* const stream = ::opendir(path.c_str());

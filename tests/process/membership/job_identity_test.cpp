@@ -2,9 +2,11 @@
 #include <gtest/gtest-spi.h>
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "membership/cluster_fixture.hpp"
 
@@ -113,6 +115,9 @@ class CommandIdentity : public testing::Test {
             arguments),
         environment);
   }
+  std::unique_ptr<Subprocess> start_replay_host(const std::string& role, const std::string& options) {
+    return start_host(fmt::format("replay {} {}", role, options), {"--state-directory", get_path("state")});
+  }
   std::unique_ptr<Subprocess> start_loop(int node_rank, const std::string& output_name) {
     return start_host(fmt::format("run --node-rank {}", node_rank),
                       {"--", get_program_path("gated_rank"), get_path("gate"), get_path(output_name)});
@@ -185,6 +190,73 @@ TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
     std::error_code error;
     return std::ranges::any_of(std::filesystem::directory_iterator(get_path("b"), error), is_state_file);
   }));
+}
+
+// The job's closing file is a FIFO, so it runs until the test reads that.
+class RunningReplay : public CommandIdentity {
+ protected:
+  void start_job(const std::string& options) {
+    ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);
+    for (const int host : {0, 1, 2}) {
+      hosts_.push_back(start_replay_host(fmt::format("--node-rank {}", host),
+                                         fmt::format("{} --output {} {}", options, get_path("output"),
+                                                     host == 2 ? "--closing " + get_path("fifo") : "")));
+    }
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("output/manifest.json")); }));
+  }
+
+  void expect_refusal(const std::string& role, const std::string& options, const std::string& reason) {
+    const std::unique_ptr<Subprocess> host = start_replay_host(role, options);
+    const auto has_logged = [&](const char* text) {
+      return host->read_standard_error().find(text) != std::string::npos;
+    };
+    ASSERT_TRUE(
+        wait_until([&] { return has_logged(kOtherJob) || has_logged("waits as a spare") || has_logged("error"); }));
+    ASSERT_THAT(host->read_standard_error(), HasSubstr(reason));
+    EXPECT_EQ(host->wait().exit_status, 1);
+    Subprocess({"cat", get_path("fifo")}).wait();
+    for (const auto& member : hosts_) EXPECT_EQ(member->wait().exit_status, 0);
+  }
+
+  std::vector<std::unique_ptr<Subprocess>> hosts_;
+};
+
+TEST_F(RunningReplay, AJoiningHostWithAnotherCopyCountIsRefused) {
+  start_job("--generate 1000 --output-copies 3");
+  expect_refusal("--join", "--generate 1000 --output " + get_path("output"),
+                 "--output-copies is '3' on the running job");
+}
+
+TEST_F(RunningReplay, ASpareWithoutShardsIsRefusedIfItNamesAnotherClosingFile) {
+  ASSERT_EQ(run_rankscan("convert --generate 1000 -n 3", {get_path("tuesday")}).exit_status, 0);
+  std::filesystem::create_directory(get_path("monday"));
+  const std::string books = "symbol,position,cash,fees\nA,1,0,0\n";
+  std::ofstream(get_path("monday.csv")) << books;
+  start_job("--trades " + get_path("tuesday"));
+  expect_refusal("--spare",
+                 fmt::format("--trades {} --closing {} --output {}", get_path("monday"), get_path("monday.csv"),
+                             get_path("monday-output")),
+                 "the path of --closing");
+  EXPECT_EQ(read_file(get_path("monday.csv")), books);
+}
+
+TEST_F(CommandIdentity, AnotherCopyOfABinaryTradeFileFailsTheStartOnAllHosts) {
+  std::vector<std::unique_ptr<Subprocess>> hosts;
+  for (const int host : {0, 1, 2}) {
+    std::filesystem::create_directory(get_path(std::to_string(host)));
+    const std::string path = get_path(fmt::format("{}/trades", host));
+    std::ofstream(path + ".csv") << "symbol,side,quantity,price\nA,buy," << (host == 1 ? 7 : 5) << ",1\n";
+    ASSERT_EQ(run_rankscan("convert", {path + ".csv", path + ".bin"}).exit_status, 0);
+  }
+  for (const int host : {1, 2, 0}) {
+    hosts.push_back(start_replay_host(fmt::format("--node-rank {}", host),
+                                      "--trades " + get_path(fmt::format("{}/trades.bin", host))));
+  }
+  for (const auto& host : hosts) {
+    const ProcessResult result = host->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("the hosts disagree about their job: the fingerprint of --trades"));
+  }
 }
 
 // Each night is a job whose hosts all exit with the returned status.

@@ -126,6 +126,25 @@ class Night : public testing::Test {
     return first_result;
   }
 
+  // All launchers fail with this message, and none writes books.
+  void expect_failed_night(const std::string& message) {
+    for (const auto& [host, launcher] : launchers_) {
+      const ProcessResult result = launcher->wait();
+      EXPECT_EQ(result.exit_status, 1) << host << result;
+      EXPECT_THAT(result.standard_error, HasSubstr(message)) << host;
+      EXPECT_FALSE(is_regular_file(get_path(host, "closing.csv"))) << host;
+    }
+  }
+
+  [[nodiscard]] bool wait_for_message(int host, const std::string& text) const {
+    return wait_until([&] { return launchers_.at(host)->read_standard_error().find(text) != std::string::npos; });
+  }
+
+  // Until the test reads this FIFO, the job cannot end.
+  void block_closing_file(int host) const {
+    ASSERT_EQ(::mkfifo(get_path(host, "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
+  }
+
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::map<int, std::unique_ptr<Subprocess>> launchers_;
@@ -197,6 +216,83 @@ TEST_F(Night, HostsDoNotStartWithoutOneWhoseListHasAFurtherFile) {
     const ProcessResult result = launcher->wait();
     EXPECT_EQ(result.exit_status, 1) << result;
     EXPECT_FALSE(exists(get_path(host, "closing.csv")));
+  }
+}
+
+class NightWithOtherInput : public Night, public testing::WithParamInterface<bool> {
+ protected:
+  // Host 2 gets `options`. It starts with the others, or after the job has started without it.
+  void start_with_other_host(const std::string& common_options, const std::string& options) {
+    block_closing_file(0);
+    const bool is_late = GetParam();
+    const std::string timeout = "--start-timeout 1s ";
+    if (!is_late) start_host(2, timeout + options);
+    for (const int host : {1, 0}) start_host(host, timeout + common_options);
+    if (!is_late) return;
+    ASSERT_TRUE(wait_for_message(0, "starting without host 2"));
+    start_host(2, timeout + options);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Arrivals, NightWithOtherInput, testing::Bool(),
+                         [](const auto& arrival) { return arrival.param ? "Late" : "Early"; });
+
+TEST_P(NightWithOtherInput, AnotherListFailsTheJobDespiteAStartTimeout) {
+  start_with_other_host("", "--trades extra.csv");
+  expect_failed_night("the hosts disagree about their job: the list of trade files is");
+}
+
+TEST_P(NightWithOtherInput, OtherOpeningBooksFailTheJobDespiteAStartTimeout) {
+  for (int host = 0; host < kHostCount; ++host) {
+    std::ofstream(get_path(host, "opening.csv")) << "account,symbol,position\nA0,S0," << (host == 2 ? 7 : 5) << '\n';
+  }
+  start_with_other_host("--opening opening.csv", "--opening opening.csv");
+  expect_failed_night("the hosts disagree about their job: --opening is");
+}
+
+TEST_F(Night, AHostOfAnotherNightFailsOnlyItself) {
+  block_closing_file(0);
+  for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
+  ASSERT_TRUE(wait_for_message(0, "starting without host 2"));
+  std::ofstream(get_path(2, "tuesday.csv")) << make_trades(0);
+  const ProcessResult result = run_rankscan(
+      fmt::format("replay -n 6 --nodes 3 --node-rank 2 --rendezvous {} --key-file {}", make_rendezvous(), key_file_),
+      {"--trades", get_path(2, "tuesday.csv"), "--state-directory", get_path(2, "state")});
+  EXPECT_THAT(result.standard_error, HasSubstr("host 2 belongs to another job"));
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
+  expect_complete_night();
+}
+
+// Either host may survey the file, and the other's copy must be compared.
+TEST_F(Night, AResumeWithConvertedEventsRefusesACorrectedCopyOnAnyHost) {
+  start_hosts();
+  for (const auto& [host, launcher] : launchers_) ASSERT_EQ(launcher->wait().exit_status, 0);
+  const std::string trades = make_trades(5);
+  std::string changed_trades = trades;
+  changed_trades[trades.size() - 2] ^= 1;
+  for (const int changed_host : {2, 0}) {
+    write_trades(5, trades);
+    std::ofstream(get_path(changed_host, "part-5.csv")) << changed_trades;
+    for (int host = 0; host < kHostCount; ++host) remove(get_path(host, "closing.csv"));
+    start_hosts("--resume");
+    expect_failed_night("part-5.csv has changed while it was read, or its copies");
+  }
+}
+
+TEST_F(Night, AHostThatMayNotReadItsCopiesWarnsOfEach) {
+  // Without capabilities, the modes also apply to root.
+  wrappers_["1"] = {"unshare", "--map-user=1", "--map-group=1"};
+  permissions(get_path(1, "part-0.csv"), std::filesystem::perms::none);
+  create_directory(get_path(1, "private"));
+  rename(get_path(1, "part-1.csv"), get_path(1, "private/part-1.csv"));
+  create_symlink(get_path(1, "private/part-1.csv"), get_path(1, "part-1.csv"));
+  permissions(get_path(1, "private"), std::filesystem::perms::none);
+  start_hosts();
+  expect_complete_night();
+  permissions(get_path(1, "private"), std::filesystem::perms::owner_all);
+  for (const int file : {0, 1}) {
+    EXPECT_THAT(launchers_[1]->read_standard_error(),
+                HasSubstr(fmt::format("copy of part-{}.csv is not compared: Permission denied", file)));
   }
 }
 
@@ -301,8 +397,7 @@ INSTANTIATE_TEST_SUITE_P(Stages, NightFault,
 
 TEST_P(NightFault, TheLossOfAHostChangesNoResult) {
   const StageFault fault = GetParam();
-  // Until the test reads this FIFO, the job cannot end.
-  ASSERT_EQ(::mkfifo(get_path(2, "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
+  block_closing_file(2);
   start_hosts("--takeover-after 300ms");
   ASSERT_TRUE(wait_until([&] {
     std::error_code ignored;
