@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -57,6 +58,31 @@ std::string format_trailer(std::string_view text) {
 std::string find_value(const RunIdentity& identity, const std::string& name) {
   const auto parameter = std::ranges::find(identity, name, &RunIdentity::value_type::first);
   return parameter == identity.end() ? "unset" : parameter->second;
+}
+
+// JSON has only UTF-8. The checksum keeps texts apart that differ in their other bytes.
+std::string make_storable_text(const std::string& text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return text;
+  auto stored = Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
+  return stored == text ? stored : fmt::format("{} (checksum {:016x})", stored, hash_name(text));
+}
+
+RunIdentity make_storable_identity(RunIdentity identity) {
+  for (auto& [name, value] : identity) {
+    name = make_storable_text(name);
+    value = make_storable_text(value);
+  }
+  return identity;
+}
+
+// The order of the entries with one name matters, so each later one gets its number.
+RunIdentity number_repeated_names(RunIdentity identity) {
+  std::map<std::string, std::uint64_t> use_counts;
+  for (auto& parameter : identity) {
+    std::string& name = parameter.first;
+    for (std::uint64_t number = 0; (number = ++use_counts[name]) > 1;) name += fmt::format(" #{}", number);
+  }
+  return identity;
 }
 
 std::string_view get_parameter_hint(const std::string& name) {
@@ -141,11 +167,17 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
   if (!options.allows_other_rank_count)
     manifest.identity.emplace_back(kPartitionCountName, std::to_string(partition_count));
-  manifest.identity_id = hash_identity(manifest.identity);
-  manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
-  manifest.added_identity = options.added_identity;
+  const auto count = static_cast<std::ptrdiff_t>(manifest.identity.size());
+  RunIdentity identity = manifest.identity;
+  identity.insert(identity.end(), options.added_identity.begin(), options.added_identity.end());
+  const RunIdentity numbered = number_repeated_names(identity);
+  manifest.unordered_identity_id = hash_identity(manifest.identity);
+  manifest.unordered_identity = make_storable_identity({identity.rbegin(), identity.rend()});
+  manifest.identity_id = hash_identity({numbered.begin(), numbered.begin() + count});
+  manifest.run_id = hash_identity(numbered);
+  manifest.identity = make_storable_identity(numbered);
+  manifest.added_identity.assign(manifest.identity.begin() + count, manifest.identity.end());
   manifest.has_complete_identity = options.has_complete_identity;
-  manifest.run_id = hash_identity(manifest.identity);
   return manifest;
 }
 
@@ -186,6 +218,16 @@ void check_same_run(const Manifest& found, const Manifest& expected, std::string
     for (const auto& parameter : found.identity) {
       const auto other = std::ranges::find(expected.added_identity, parameter.first, &RunIdentity::value_type::first);
       if (other != expected.added_identity.end()) check_same_identity({parameter}, {*other}, origin);
+    }
+    return;
+  }
+  // Release 0.4 has started the run of one of them, and this release has added the other's directory.
+  if (found.run_id == expected.run_id) return;
+  if (found.identity_id == expected.unordered_identity_id) {
+    for (const auto& parameter : found.identity) {
+      const auto last =
+          std::ranges::find(expected.unordered_identity, parameter.first, &RunIdentity::value_type::first);
+      if (last != expected.unordered_identity.end()) check_same_identity({parameter}, {*last}, origin);
     }
     return;
   }

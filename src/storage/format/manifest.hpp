@@ -53,6 +53,9 @@ struct Manifest {
   std::optional<Version1Parts> version_1_parts;
   RunIdentity added_identity;          // Of the options that made this manifest. It is stored as a part of `identity`.
   bool has_complete_identity = false;  // Likewise. It is not stored.
+  // Neither are these. Release 0.4 did not number the entries with one name, and stored only the last of them.
+  std::uint64_t unordered_identity_id = 0;
+  RunIdentity unordered_identity{};  // Reversed.
 
   [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id, group_host_count}; }
   void set_start(const RunStart& start) noexcept {
@@ -64,7 +67,7 @@ struct Manifest {
   [[nodiscard]] bool has_program_identity() const noexcept;
 };
 
-// The order of the parameters does not matter.
+// The order of the parameters does not matter, so make_manifest numbers those that have one name.
 [[nodiscard]] std::uint64_t hash_identity(const RunIdentity& identity);
 // False if `identity` is empty, apart from what a binding has added.
 [[nodiscard]] bool has_program_parameter(const RunIdentity& identity) noexcept;
