@@ -1,4 +1,4 @@
-// Tells apart the loops of one job that use the same output path, on its communicator and on its subgroups.
+// Tells apart the loops and stages of one job that use the same name, on its communicator and on its subgroups.
 #pragma once
 
 #include <xxhash.h>
@@ -13,17 +13,18 @@ namespace rankscan::detail {
 // A loop continues a run without an identity only if that run has its key. Thread-safe.
 class DirectoryKeys {
  public:
-  // Differs for each path, for each mark, and for each call with both. A process that repeats a loop gets its key.
-  [[nodiscard]] std::uint64_t allocate_key(std::string_view path) {
+  // Differs for each list of members, name and mark, and grows by 1 with each call that is equal in all three. A
+  // process that repeats a call gets its key.
+  [[nodiscard]] std::uint64_t allocate_key(std::uint64_t member_hash, std::string_view name) {
     const std::lock_guard lock(mutex_);
-    const std::uint64_t hash = XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_);
+    const std::uint64_t hash = hash_name(member_hash, name);
     return hash + use_counts_[hash]++;
   }
 
-  // True if a loop has used `path`, and the job has no marks.
-  [[nodiscard]] bool has_unmarked_use(std::string_view path) {
+  // True if a call of these members has used `name`, and the job has no marks.
+  [[nodiscard]] bool has_unmarked_use(std::uint64_t member_hash, std::string_view name) {
     const std::lock_guard lock(mutex_);
-    return restore_count_ == 0 && use_counts_.contains(XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_));
+    return restore_count_ == 0 && use_counts_.contains(hash_name(member_hash, name));
   }
 
   [[nodiscard]] bool has_marks() {
@@ -55,6 +56,11 @@ class DirectoryKeys {
   }
 
  private:
+  [[nodiscard]] std::uint64_t hash_name(std::uint64_t member_hash, std::string_view name) const {
+    return XXH3_64bits_withSeed(name.data(), name.size(),
+                                XXH3_64bits_withSeed(&member_hash, sizeof member_hash, mark_hash_));
+  }
+
   std::mutex mutex_;
   std::uint64_t restore_count_ = 0;
   std::uint64_t mark_hash_ = 0;

@@ -44,10 +44,17 @@ struct ConnectionHistory {
 };
 
 struct LoopState {
+  // What tells the data that a loop or a stage stores from that of any other call of this job: the communicator's
+  // members, the position and `name`. It is equal for a call and its repetition after a restart.
+  [[nodiscard]] std::uint64_t allocate_call_key(std::string_view name) const {
+    return history->directory_keys->allocate_key(member_hash, name);
+  }
+
   PositionTracker position;
   std::shared_ptr<ConnectionHistory> history;
   bool is_subgroup = false;
   bool is_in_loop = false;
+  std::uint64_t loop_key = 0;  // The call key of the latest outermost loop or stage.
   // Collective, and set during on_finish. A stage in that callback calls it before the recovery for a drain, so that
   // the loop copies what the draining hosts store.
   std::function<void()> copy_draining_output{};

@@ -34,16 +34,22 @@ DataSet DataSet::open_local(const std::filesystem::path& directory) { return ope
 
 DataSet DataSet::open_local(std::span<const std::filesystem::path> directories) try {
   if (directories.empty()) throw Error(StatusCode::kInvalidArgument, "open_local needs at least one directory");
-  std::shared_ptr<const input::SetRecord> found;
+  std::vector<std::pair<std::string, input::SetRecord>> records;  // With their directories.
   for (const storage::Directory& directory : storage::make_directories(directories)) {
     for (input::SetRecord& record : input::read_set_records(directory)) {
-      if (found && found->compute_content_hash() != record.compute_content_hash()) {
-        throw Error(StatusCode::kInvalidArgument,
-                    input::describe_different_sets(directory.get_path(), record.definition.list_settings(),
-                                                   found->definition.list_settings()));
-      }
-      if (!found) found = std::make_shared<const input::SetRecord>(std::move(record));
+      records.emplace_back(directory.get_path(), std::move(record));
     }
+  }
+  std::shared_ptr<const input::SetRecord> found;
+  for (const auto& entry : records) {
+    const auto replaces_entry = [&](const auto& other) { return input::is_replaced_by(entry.second, other.second); };
+    if (std::ranges::any_of(records, replaces_entry)) continue;
+    const auto& [path, record] = entry;
+    if (found && found->compute_content_hash() != record.compute_content_hash()) {
+      throw Error(StatusCode::kInvalidArgument, input::describe_different_sets(path, record.definition.list_settings(),
+                                                                               found->definition.list_settings()));
+    }
+    if (!found) found = std::make_shared<const input::SetRecord>(record);
   }
   if (!found) {
     throw Error(StatusCode::kInvalidArgument,
@@ -57,7 +63,7 @@ DataSet DataSet::open_local(std::span<const std::filesystem::path> directories) 
   throw Error(StatusCode::kInvalidArgument, error.what());
 }
 
-bool DataSet::is_file_name(const std::string& name) { return input::parse_file_key(name).has_value(); }
+bool DataSet::is_file_name(const std::string& name) { return input::parse_set_file_name(name).has_value(); }
 
 bool DataSet::is_committed(const std::filesystem::path& directory) try {
   return !input::read_set_records(storage::Directory(storage::get_kernel_file_system(), directory)).empty();

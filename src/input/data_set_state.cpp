@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "input/host_network.hpp"
+#include "input/set_directory.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::input {
@@ -34,8 +35,9 @@ void check_free_space(const storage::Directory& directory, const SetRecord& reco
 DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network)
     : options_(std::move(options)),
       files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
-      remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>(),
-                                             options_.set_id)) {}
+      remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())) {
+  remote_->assign_set_id(options_.set_id);
+}
 
 DataSetState::~DataSetState() {
   remote_->outdate_placement();
@@ -48,11 +50,30 @@ DirectoryWorker& DataSetState::get_worker(const detail::HostResources& resources
 }
 
 StoreOptions DataSetState::make_store_options(const detail::HostResources& resources) const {
-  return {files_->get_path(), options_.key, options_.is_durable, options_.io_timeout, resources};
+  return {files_->get_path(), options_.key, options_.is_durable, options_.io_timeout, resources, origin_id_, claim_};
+}
+
+void DataSetState::assign_set_id(std::uint64_t set_id) noexcept {
+  options_.set_id = set_id;
+  remote_->assign_set_id(set_id);
+}
+
+void DataSetState::assign_origin(std::uint64_t origin_id, bool is_new) {
+  if (std::exchange(origin_id_, origin_id) != origin_id || !is_new) claim_.reset();
+  if (is_new && !claim_)
+    claim_ = std::make_shared<SetClaim>(format_claim_name(options_.key, origin_id, options_.writer));
+  files_->select_files(origin_id, is_new);
+}
+
+void DataSetState::select_committed_files(const SetRecord& record) {
+  assign_origin(record.origin_id, !options_.is_durable);
+  // The files of a replaced set are about to be removed.
+  if (!record.replaced_origin_ids.empty()) files_->select_files(record.origin_id, true);
 }
 
 void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
   record_ = std::move(record);
+  select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
 }
@@ -69,16 +90,17 @@ bool DataSetState::is_local(std::uint64_t partition) const {
 
 std::future<CopyReport> DataSetState::start_inspection(const detail::HostResources& resources,
                                                        std::shared_ptr<const SetRecord> record) {
-  return get_worker(resources).submit_job(
-      [files = files_, record = std::move(record), set_id = options_.set_id](const storage::Directory& directory) {
-        const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory);
-        CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
-        if (record) {
-          report.complete =
-              list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));
-        }
-        return report;
-      });
+  return get_worker(resources).submit_job([files = files_, record = std::move(record), set_id = options_.set_id,
+                                           claim = claim_](const storage::Directory& directory) {
+    if (claim) claim->acquire_lock(directory);
+    const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory);
+    CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
+    if (record) {
+      report.complete =
+          list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));
+    }
+    return report;
+  });
 }
 
 std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
@@ -98,7 +120,6 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
        options = make_store_options(resources)](const storage::Directory& directory) {
         try {
           std::vector<ChunkRange> missing = files->get_catalog()->list_missing_pieces(record->chunks, partitions);
-          // Files without the record would count as the remains of a failed job.
           options.must_synchronise ? publish_set_record(directory, *record) : directory.create();
           check_free_space(directory, *record, missing);
           FragmentStore store(options);
@@ -114,7 +135,7 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
       });
 }
 
-void DataSetState::remove() {
+void DataSetState::remove(bool removes_directory) {
   if (is_removed_.exchange(true)) return;
   remote_->outdate_placement();
   recompute_cells = nullptr;
@@ -122,11 +143,14 @@ void DataSetState::remove() {
   // A restarted rank has no placement. It may have been the leader.
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
   if (placement && !placement->layout->is_leader) return files_->clear_catalog();
-  const auto remove_files = [files = files_, paths = options_.directories](const storage::Directory& /*first*/) {
+  std::vector<std::uint64_t> origin_ids = record_ ? record_->replaced_origin_ids : std::vector<std::uint64_t>();
+  origin_ids.push_back(origin_id_);
+  const auto remove_files = [files = files_, paths = options_.directories, origin_ids, removes_directory,
+                             claim = std::move(claim_)](const storage::Directory& /*first*/) {
     for (const storage::Directory& directory : storage::make_directories(paths)) {
       try {
-        remove_set_files(directory, files->get_key());
-        ::rmdir(directory.get_path().c_str());
+        remove_sets(directory, origin_ids);
+        if (removes_directory) ::rmdir(directory.get_path().c_str());
       } catch (const std::system_error& error) {
         // Another host of a shared directory may have removed it meanwhile.
         if (error.code().value() != ENOENT) print_diagnostic(fmt::format("warning: {}", error.what()));
@@ -160,17 +184,6 @@ std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::share
         layout.own_host.resources.recover_timeout_ns, stop_token);
   }
   return missing;
-}
-
-void publish_set_record(const storage::Directory& directory, const SetRecord& record) {
-  const std::string name = format_record_name(record.definition.compute_key());
-  if (const std::optional<std::vector<std::byte>> bytes = directory.read_file(name)) {
-    const std::optional<SetRecord> stored = decode_set_record(*bytes);
-    if (stored && stored->compute_content_hash() == record.compute_content_hash()) return directory.sync();
-    directory.remove_file(name);
-  }
-  directory.create();
-  directory.publish_file(name, encode_set_record(record));
 }
 
 }  // namespace rankscan::input

@@ -18,10 +18,11 @@ class CopyServer;
 struct SetOptions {
   std::vector<std::filesystem::path> directories;
   std::uint64_t key = 0;
-  std::uint64_t set_id = 0;  // Equal on all ranks. Two sets with one key have different ones.
+  std::uint64_t set_id = 0;  // Names the handle in messages. It is random, and the leaders agree on it.
   bool is_durable = true;
   bool is_recomputable = false;
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+  SetWriter writer{};
 };
 
 // What a host's leader reports of its copies.
@@ -57,6 +58,12 @@ class DataSetState {
 
   void keep_server(std::shared_ptr<CopyServer> server) noexcept { server_ = std::move(server); }
 
+  void assign_set_id(std::uint64_t set_id) noexcept;
+  // Before a stage inspects or stores files. A set that `is_new` has only the files of this origin, under a claim.
+  void assign_origin(std::uint64_t origin_id, bool is_new);
+  void select_committed_files(const SetRecord& record);
+  [[nodiscard]] std::uint64_t get_origin_id() const noexcept { return origin_id_; }
+
   // Once, before there is a handle.
   void set_record(std::shared_ptr<const SetRecord> record);
   [[nodiscard]] const std::shared_ptr<const SetRecord>& get_record() const noexcept { return record_; }
@@ -71,7 +78,8 @@ class DataSetState {
   // The result is invalid if there are none. A fault only causes a warning.
   std::future<bool> start_restoration(std::size_t copy_count);
 
-  void remove();
+  // Removes the files of this origin, and with `removes_directory` the directory if that is then empty.
+  void remove(bool removes_directory = true);
   [[nodiscard]] bool is_removed() const noexcept { return is_removed_; }
 
   // Collective among the leaders: writes the cells again that no host has. It is set if the set is recomputable.
@@ -82,6 +90,8 @@ class DataSetState {
   std::shared_ptr<CopyServer> server_;
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
+  std::uint64_t origin_id_ = 0;
+  std::shared_ptr<SetClaim> claim_;
   std::shared_ptr<const SetRecord> record_;
   RunIdentity identity_;
   std::uint64_t fingerprint_ = 0;
@@ -97,8 +107,5 @@ class DataSetState {
 // the placement is outdated. With `is_awaited` the job shows that wait, which then ends with the recover timeout.
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
                                     FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
-
-// Durably creates the commit record, or replaces one that is damaged or that a late host has of an earlier job.
-void publish_set_record(const storage::Directory& directory, const SetRecord& record);
 
 }  // namespace rankscan::input

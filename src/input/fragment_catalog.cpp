@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <system_error>
 
-#include "input/set_record.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::input {
@@ -18,15 +18,32 @@ constexpr std::size_t kFragmentsPerBucket = 2;
 constexpr std::size_t kMaxStartedCount = 32;
 constexpr Nanoseconds kSlowReadNs = 50'000;  // The page cache supplies a typical piece in far less.
 
+std::vector<std::string> list_stems(std::span<const std::string> names, const FileSelection& selection) {
+  std::set<std::optional<std::uint64_t>> uncommitted_origin_ids;
+  for (const std::string& name : names) {
+    const std::optional<SetFileName> file = parse_set_file_name(name);
+    if (file && file->kind == SetFileKind::kClaim) uncommitted_origin_ids.insert(file->origin_id);
+  }
+  std::vector<std::string> stems;
+  for (const std::string& name : names) {
+    const std::optional<SetFileName> file = parse_set_file_name(name);
+    if (!file || file->key != selection.key || !name.ends_with(kIndexFileSuffix)) continue;
+    if (file->origin_id == selection.origin_id ||
+        (!selection.is_exclusive && !uncommitted_origin_ids.contains(file->origin_id))) {
+      stems.push_back(name.substr(0, name.size() - kIndexFileSuffix.size()));
+    }
+  }
+  return stems;
+}
+
 }  // namespace
 
-FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories, std::uint64_t key) {
+FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection) {
   for (const storage::Directory& directory : directories) {
     directories_.emplace_back(storage::get_kernel_file_system(), directory.get_path());
-    for (const std::string& name : directory.list_files()) {
-      if (parse_file_key(name) != key || !name.ends_with(kIndexFileSuffix)) continue;
+    for (const std::string& stem : list_stems(directory.list_files(), selection)) {
       try {
-        add_file(directory, name.substr(0, name.size() - kIndexFileSuffix.size()));
+        add_file(directory, stem);
       } catch (const std::system_error& error) {
         fault_ = error.what();
       }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "input/fragment_index.hpp"
+#include "input/set_file_name.hpp"
 #include "storage/io/directory.hpp"
 
 namespace rankscan::input {
@@ -22,13 +23,21 @@ struct PieceReadState {
   std::string fault;              // It names the file.
 };
 
+// The files that count as a set's. A chunk's id proves its content, so the committed files of other origins with its
+// key can serve as copies.
+struct FileSelection {
+  std::uint64_t key = 0;
+  std::uint64_t origin_id = 0;
+  bool is_exclusive = false;  // The set must be complete without the files of other origins.
+};
+
 // Thread-safe.
 class FragmentCatalog {
  public:
   using PieceVisitor = std::function<void(const ChunkRange& range, std::span<const Piece> pieces)>;
 
   // A file that is unreadable or truncated counts as far as it can. Throws std::system_error for a directory's fault.
-  FragmentCatalog(std::span<const storage::Directory> directories, std::uint64_t key);
+  FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection);
 
   // The partitions of which any piece is listed.
   [[nodiscard]] const PartitionSet& get_held_partitions() const noexcept { return held_partitions_; }

@@ -1,7 +1,5 @@
 #include "input/fragment_index.hpp"
 
-#include <fmt/core.h>
-
 #include <fstream>
 
 #include "base/field_codec.hpp"
@@ -29,10 +27,6 @@ std::uint64_t get_boot_hash() {
 }
 
 }  // namespace
-
-std::string format_file_stem(std::uint64_t key, std::uint64_t file_id) {
-  return fmt::format("set-{:016x}.{:016x}", key, file_id);
-}
 
 std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised) {
   const Bytes body = std::as_bytes(entries);

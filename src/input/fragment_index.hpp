@@ -3,23 +3,16 @@
 #pragma once
 
 #include <functional>
-#include <string>
-#include <string_view>
 #include <vector>
 
 #include "input/fragment.hpp"
 
 namespace rankscan::input {
 
-inline constexpr std::string_view kCellFileSuffix = ".cells";
-inline constexpr std::string_view kIndexFileSuffix = ".index";
-
 struct IndexEntry {
   FragmentHeader header;
   std::uint64_t offset = 0;  // Of the header, in the cell file.
 };
-
-[[nodiscard]] std::string format_file_stem(std::uint64_t key, std::uint64_t file_id);
 
 // Fragments that are not synchronised count only until the machine restarts.
 [[nodiscard]] std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised);

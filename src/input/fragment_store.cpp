@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "input/host_thread.hpp"
+#include "input/set_file_name.hpp"
 #include "system/clock.hpp"
 #include "system/random_id.hpp"
 
@@ -20,8 +21,8 @@ constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
 }  // namespace
 
-storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name,
-                                          bool is_durable) {
+storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable,
+                                          SetClaim* claim) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 1;; ++attempt) {
     try {
@@ -30,6 +31,8 @@ storage::DirectoryFile create_unique_file(const storage::Directory& directory, c
       } else if (!directory.read_status("")) {
         std::filesystem::create_directories(directory.get_path());
       }
+      while (claim != nullptr && !claim->acquire_lock(directory))
+        std::ignore = directory.create_file(claim->get_name());
       if (std::optional<storage::DirectoryFile> file = directory.create_file(name)) return std::move(*file);
       throw std::system_error(EEXIST, std::generic_category(), "cannot create " + directory.get_path(name));
     } catch (const std::system_error& error) {
@@ -94,8 +97,9 @@ class FragmentStore::Files {
 
  private:
   void create_files() {
-    stem_ = format_file_stem(options_.key, generate_random_id());
-    cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise);
+    stem_ = format_file_stem(options_.key, options_.origin_id, generate_random_id());
+    cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise,
+                                    options_.claim.get());
     index_file_ = create_unique_file(directory_, stem_ + std::string(kIndexFileSuffix), false);
     byte_count_ = 0;
     options_.must_synchronise ? directory_.sync() : cell_file_->disable_writeback();

@@ -10,6 +10,7 @@
 #include "base/aligned_buffer.hpp"
 #include "context/host_description.hpp"
 #include "input/fragment_index.hpp"
+#include "input/set_claim.hpp"
 #include "storage/io/directory.hpp"
 #include "storage/io/io_thread.hpp"
 
@@ -21,11 +22,14 @@ struct StoreOptions {
   bool must_synchronise = true;
   std::chrono::nanoseconds io_timeout{};
   detail::HostResources resources{};
+  std::uint64_t origin_id = 0;
+  std::shared_ptr<SetClaim> claim{};  // Null if the set has a commit record.
 };
 
-// It also creates the directory, with `is_durable` durably. `name` is random. Throws std::system_error.
-storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name,
-                                          bool is_durable);
+// It also creates the directory, with `is_durable` durably, and `claim` unless that is null. `name` is random. Throws
+// std::system_error.
+storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable,
+                                          SetClaim* claim = nullptr);
 
 // Thread-safe. Once a file operation has failed or timed out, every method that waits throws its exception.
 class FragmentStore {

@@ -100,10 +100,10 @@ std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
   return sets;
 }
 
-std::vector<std::uint64_t> HostNetwork::list_keys() {
-  std::vector<std::uint64_t> keys;
-  for (const std::shared_ptr<DataSetState>& set : list_sets()) keys.push_back(set->get_options().key);
-  return keys;
+std::vector<std::uint64_t> HostNetwork::list_origin_ids() {
+  std::vector<std::uint64_t> origin_ids;
+  for (const std::shared_ptr<DataSetState>& set : list_sets()) origin_ids.push_back(set->get_origin_id());
+  return origin_ids;
 }
 
 ServerAddress HostNetwork::serve_set(DataSetState& set, const HostLayout& layout) {

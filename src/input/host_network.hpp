@@ -25,7 +25,7 @@ class HostNetwork {
   [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
   void add_set(const std::shared_ptr<DataSetState>& set);
-  [[nodiscard]] std::vector<std::uint64_t> list_keys();
+  [[nodiscard]] std::vector<std::uint64_t> list_origin_ids();
 
   // Collective: a run, after an election if the epoch is new. `function` must call locate_sets() before it reads a set,
   // and before it returns. Its backups go to the deputy's `on_backup`.

@@ -1,6 +1,7 @@
 // The copies that other hosts have of one data set.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -13,12 +14,11 @@ namespace rankscan::input {
 // Thread-safe.
 class RemoteCopies {
  public:
-  // `set_id` is equal on all ranks.
-  RemoteCopies(std::shared_ptr<CopyClient> client, std::uint64_t set_id)
-      : client_(std::move(client)), set_id_(set_id) {}
+  explicit RemoteCopies(std::shared_ptr<CopyClient> client) : client_(std::move(client)) {}
 
   [[nodiscard]] CopyClient& get_client() const noexcept { return *client_; }
   [[nodiscard]] std::uint64_t get_set_id() const noexcept { return set_id_; }
+  void assign_set_id(std::uint64_t set_id) noexcept { set_id_ = set_id; }
   // Null until the ranks have agreed on one.
   [[nodiscard]] std::shared_ptr<const SetPlacement> get_placement() const;
   void set_placement(std::shared_ptr<const HostLayout> layout, std::vector<HostCopies> copies,
@@ -28,7 +28,7 @@ class RemoteCopies {
 
  private:
   std::shared_ptr<CopyClient> client_;
-  std::uint64_t set_id_;
+  std::atomic<std::uint64_t> set_id_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const SetPlacement> placement_;
   std::stop_source replacement_source_;

@@ -2,23 +2,30 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <utility>
 
-#include "input/set_record.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::input {
 
 SetFiles::SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key)
-    : directories_(storage::make_directories(directories)), key_(key) {}
+    : directories_(storage::make_directories(directories)), selection_{key} {}
+
+void SetFiles::select_files(std::uint64_t origin_id, bool is_exclusive) {
+  const std::scoped_lock lock(mutex_);
+  selection_.origin_id = origin_id;
+  selection_.is_exclusive = is_exclusive;
+}
 
 std::shared_ptr<const FragmentCatalog> SetFiles::load_catalog(std::span<const storage::Directory> directories) {
   const Nanoseconds start_time = get_monotonic_time();
-  auto catalog = std::make_shared<const FragmentCatalog>(directories, key_);
+  std::unique_lock lock(mutex_);
+  const FileSelection selection = selection_;
+  lock.unlock();
+  auto catalog = std::make_shared<const FragmentCatalog>(directories, selection);
   if (!catalog->get_fault().empty()) warn_of_fault(catalog->get_fault());
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   if (start_time >= catalog_time_) {
     catalog_ = std::move(catalog);
     catalog_time_ = start_time;
@@ -61,26 +68,6 @@ void SetFiles::close_store() {
 void SetFiles::warn_of_fault(const std::string& fault) {
   if (const std::scoped_lock lock(mutex_); std::exchange(has_warned_, true)) return;
   print_diagnostic(fmt::format("warning: {}; looking for another copy", fault));
-}
-
-void remove_set_files(const storage::Directory& directory, std::uint64_t key) {
-  if (directory.read_status(format_record_name(key))) {
-    directory.remove_file(format_record_name(key));
-    directory.sync();
-  }
-  for (const std::string& name : directory.list_files()) {
-    if (parse_file_key(name) == key) directory.remove_file(name);
-  }
-}
-
-void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys,
-                              std::string_view kept_name) {
-  const std::vector<std::string> names = directory.list_files();
-  for (const std::string& name : names) {
-    const std::optional<std::uint64_t> key = parse_file_key(name);
-    if (!key || name == kept_name || std::ranges::count(kept_keys, *key) != 0) continue;
-    if (std::ranges::find(names, format_record_name(*key)) == names.end()) directory.remove_file(name);
-  }
 }
 
 }  // namespace rankscan::input

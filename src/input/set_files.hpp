@@ -17,9 +17,10 @@ class SetFiles {
   // Only a set that is opened without a job has several directories.
   SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key);
 
-  [[nodiscard]] std::uint64_t get_key() const noexcept { return key_; }
   [[nodiscard]] std::string get_path() const { return directories_.front().get_path(); }
 
+  // See FileSelection.
+  void select_files(std::uint64_t origin_id, bool is_exclusive);
   // Reads the index files if the latest catalog is older than `min_time`. An unreadable directory has no fragments.
   [[nodiscard]] std::shared_ptr<const FragmentCatalog> get_catalog(Nanoseconds min_time = 0);
   // Flushes the store, and reads the index files through `directory`, which has the caller's watchdog.
@@ -38,18 +39,12 @@ class SetFiles {
   std::shared_ptr<const FragmentCatalog> load_catalog(std::span<const storage::Directory> directories);
 
   std::vector<storage::Directory> directories_;
-  std::uint64_t key_;
   mutable std::mutex mutex_;
+  FileSelection selection_;
   std::shared_ptr<const FragmentCatalog> catalog_;
   Nanoseconds catalog_time_ = -1;  // At which its first file was read.
   std::shared_ptr<FragmentStore> store_;
   bool has_warned_ = false;
 };
-
-// Removes the commit record first, so that a set that is partly removed is absent.
-void remove_set_files(const storage::Directory& directory, std::uint64_t key);
-// Removes the files of all sets that have no commit record in `directory`, but for the given sets and name.
-void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys,
-                              std::string_view kept_name);
 
 }  // namespace rankscan::input

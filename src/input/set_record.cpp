@@ -4,19 +4,20 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <numeric>
 
 #include "base/field_codec.hpp"
+#include "input/set_file_name.hpp"
 #include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::input {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;  // Of the record, and of the index and cell files.
-constexpr std::string_view kNamePrefix = "set-";
-constexpr std::size_t kKeyDigitCount = 16;
+// Of the record, and of the index and cell files. Only a record that replaces another set needs the later version.
+constexpr std::uint64_t kMinFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kKeySeed = 2;
 
 // The record's fields follow it.
 struct RecordHeader {
@@ -57,7 +58,7 @@ std::vector<IdentityEntry> make_identity_entries(const RunIdentity& identity) {
 std::uint64_t SetDefinition::compute_key() const {
   SetDefinition sorted = *this;
   std::ranges::stable_sort(sorted.identity, {}, &IdentityEntry::name);
-  return storage::compute_checksum(encode_fields(sorted), kFormatVersion);
+  return storage::compute_checksum(encode_fields(sorted), kKeySeed);
 }
 
 RunIdentity SetDefinition::get_identity() const {
@@ -87,9 +88,11 @@ std::uint64_t SetRecord::compute_content_hash() const {
 }
 
 std::vector<std::byte> encode_set_record(const SetRecord& record) {
-  const std::vector<std::byte> fields = encode_fields(record);
+  std::vector<std::byte> fields = encode_fields(record);
+  const std::uint64_t version = record.replaced_origin_ids.empty() ? kMinFormatVersion : kFormatVersion;
+  if (version == kMinFormatVersion) fields.resize(fields.size() - encode_fields(record.replaced_origin_ids).size());
   std::vector<std::byte> bytes =
-      encode_fields(RecordHeader{.checksum = storage::compute_checksum(fields, kFormatVersion)});
+      encode_fields(RecordHeader{.version = version, .checksum = storage::compute_checksum(fields, version)});
   bytes.insert(bytes.end(), fields.begin(), fields.end());
   return bytes;
 }
@@ -101,37 +104,33 @@ std::optional<SetRecord> decode_set_record(Bytes bytes) {
       header.checksum != storage::compute_checksum(reader.get_remaining_bytes(), header.version)) {
     return std::nullopt;
   }
-  if (header.version != kFormatVersion) {
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
     throw Error(StatusCode::kInvalidArgument,
-                fmt::format("the data set has format version {}; this release reads version {}", header.version,
-                            kFormatVersion));
+                fmt::format("the data set has format version {}; this release reads {} to {}", header.version,
+                            kMinFormatVersion, kFormatVersion));
   }
-  std::optional<SetRecord> record = decode_fields<SetRecord>(reader.get_remaining_bytes());
+  std::optional<SetRecord> record = decode_fields<SetRecord>(reader.get_remaining_bytes(), header.version);
   if (record && !is_consistent(*record)) record.reset();
   return record;
 }
 
-std::string format_record_name(std::uint64_t key) { return fmt::format("{}{:016x}.commit", kNamePrefix, key); }
-
-std::optional<std::uint64_t> parse_file_key(std::string_view name) {
-  if (!name.starts_with(kNamePrefix) || name.find('.') != kNamePrefix.size() + kKeyDigitCount) return std::nullopt;
-  const char* const first = name.data() + kNamePrefix.size();
-  std::uint64_t key = 0;
-  if (std::from_chars(first, first + kKeyDigitCount, key, 16).ptr != first + kKeyDigitCount) return std::nullopt;
-  return key;
+std::optional<SetRecord> read_set_record(const storage::Directory& directory, const std::string& name) {
+  const std::optional<std::vector<std::byte>> bytes = directory.read_file(name);
+  std::optional<SetRecord> record = bytes ? decode_set_record(*bytes) : std::nullopt;
+  if (!record) return std::nullopt;
+  const std::uint64_t key = record->definition.compute_key();
+  if (name != format_record_name(key) && name != format_record_name(key, record->origin_id)) record.reset();
+  return record;
 }
 
 std::vector<SetRecord> read_set_records(const storage::Directory& directory) {
   std::vector<SetRecord> records;
   for (const std::string& name : directory.list_files()) {
-    const std::optional<std::uint64_t> key = parse_file_key(name);
-    if (!key || name != format_record_name(*key)) continue;
-    const std::optional<std::vector<std::byte>> bytes = directory.read_file(name);
-    if (!bytes) continue;
-    std::optional<SetRecord> record = decode_set_record(*bytes);
-    if (record && record->definition.compute_key() == *key) {
+    const std::optional<SetFileName> file = parse_set_file_name(name);
+    if (!file || file->kind != SetFileKind::kRecord) continue;
+    if (std::optional<SetRecord> record = read_set_record(directory, name)) {
       records.push_back(std::move(*record));
-    } else {
+    } else if (directory.read_status(name)) {
       print_diagnostic(fmt::format("warning: {} is damaged", directory.get_path(name)));
     }
   }

@@ -1,11 +1,13 @@
 // The commit record of a data set. It lists the chunks that make up the cells, but not where they are stored.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "input/fragment.hpp"
 #include "storage/io/directory.hpp"
 
@@ -48,23 +50,34 @@ struct SetRecord {
   std::vector<ChunkDescriptor> chunks{};            // In the order of the cells' bytes.
   std::vector<std::uint32_t> chunk_counts{};        // By task.
   std::vector<std::vector<std::byte>> summaries{};  // By task.
+  // Of the sets that it replaces. Their files are removed after its commit, and they count as absent beside it.
+  std::vector<std::uint64_t> replaced_origin_ids{};
 
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
   // It also covers the definition and the summaries.
   [[nodiscard]] std::uint64_t compute_content_hash() const;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries);
+    return std::tuple_cat(
+        std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries),
+        std::tuple(mark_added_in<3>(self.replaced_origin_ids)));
   }
 };
+
+// True if `other` replaces `record`. Both are a SetRecord or a summary of one.
+template <typename Record>
+[[nodiscard]] bool is_replaced_by(const Record& record, const Record& other) {
+  // A program that returns to a mark can write the earlier set again.
+  return std::ranges::count(other.replaced_origin_ids, record.origin_id) != 0 &&
+         std::ranges::count(record.replaced_origin_ids, other.origin_id) == 0;
+}
 
 [[nodiscard]] std::vector<std::byte> encode_set_record(const SetRecord& record);
 // Returns nullopt if `bytes` are damaged. Throws Error(kInvalidArgument) for an intact record of another version.
 [[nodiscard]] std::optional<SetRecord> decode_set_record(Bytes bytes);
 
-[[nodiscard]] std::string format_record_name(std::uint64_t key);
-// The key with which the name of any file of a set begins, or nullopt for another name.
-[[nodiscard]] std::optional<std::uint64_t> parse_file_key(std::string_view name);
+// Returns nullopt if the file is missing or damaged.
+[[nodiscard]] std::optional<SetRecord> read_set_record(const storage::Directory& directory, const std::string& name);
 // Returns the directory's intact records. A damaged one causes a warning.
 [[nodiscard]] std::vector<SetRecord> read_set_records(const storage::Directory& directory);
 

@@ -63,13 +63,13 @@ std::uint64_t allocate_directory_key(Communicator& communicator, const OutputOpt
   detail::DirectoryKeys& keys = *state.history->directory_keys;
   // New processes that omit the earlier loop would get its key, and continue its run. LoopEntry checks the job's loops.
   if (state.is_subgroup && state.history->may_restart() && output.resume && output.identity.empty() &&
-      !output.directory.empty() && keys.has_unmarked_use(output.directory.native())) {
+      !output.directory.empty() && keys.has_unmarked_use(state.member_hash, output.directory.native())) {
     throw std::invalid_argument(fmt::format(
         "an earlier step loop has used {}, so restarted ranks could not tell the two apart; give each loop its own "
         "output.identity, or use marks",
         output.directory.native()));
   }
-  return keys.allocate_key(output.directory.native());
+  return state.allocate_call_key(output.directory.native());
 }
 
 class LoopRunner {

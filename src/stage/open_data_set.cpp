@@ -4,6 +4,7 @@
 
 #include "stage/record_search.hpp"
 #include "system/diagnostic.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan {
 namespace stage {
@@ -38,24 +39,26 @@ class SetOpener {
     const std::vector<std::byte> bytes =
         run_leader_stage(communicator_, description_, nullptr, std::bind_front(&SetOpener::run_attempt, this));
     if (bytes.empty()) return std::nullopt;
-    auto record = input::decode_message<input::SetRecord>(bytes);
-    prepare_state(record);
-    return adopt_set(communicator_, state_, std::move(record));
+    auto result = input::decode_message<SetResult>(bytes);
+    prepare_state(result.record);
+    return adopt_set(communicator_, state_, std::move(result));
   }
 
  private:
   void prepare_state(const input::SetRecord& record) {
     const std::uint64_t key = record.definition.compute_key();
     if (state_ && state_->get_options().key == key) return;
-    state_ = std::make_shared<input::DataSetState>(
-        input::SetOptions{{directory_}, key, key + description_.compute_key(), true, false, options_.io_timeout},
-        input::get_host_network(communicator_));
+    state_ =
+        std::make_shared<input::DataSetState>(input::SetOptions{{directory_}, key, 0, true, false, options_.io_timeout},
+                                              input::get_host_network(communicator_));
   }
 
-  [[nodiscard]] bool has_expected_identity(const RecordSummary& summary) const {
+  [[nodiscard]] bool is_selected(const RecordSummary& summary,
+                                 std::span<const std::vector<RecordSummary>> summaries) const {
     RunIdentity identity = summary.list_settings();
     identity.resize(summary.identity_count);
-    return !options_.identity || input::describe_difference(identity, *options_.identity).empty();
+    return (!options_.identity || input::describe_difference(identity, *options_.identity).empty()) &&
+           !is_replaced(summary, summaries);
   }
 
   // A host that was absent while a job wrote the set again, as with another partition count, has the earlier one.
@@ -63,7 +66,7 @@ class SetOpener {
     std::set<std::uint64_t> keys;
     for (const std::vector<RecordSummary>& host_summaries : summaries) {
       for (const RecordSummary& summary : host_summaries) {
-        if (has_expected_identity(summary)) keys.insert(summary.key);
+        if (is_selected(summary, summaries)) keys.insert(summary.key);
       }
     }
     return options_.identity && keys.size() > 1;
@@ -80,7 +83,7 @@ class SetOpener {
     });
     if (is_identity_ambiguous(summaries)) return nullptr;
     return select_record(context, directory_, summaries, records,
-                         std::bind_front(&SetOpener::has_expected_identity, this));
+                         [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
   }
 
   // Returns the partitions that no host has.
@@ -106,8 +109,11 @@ class SetOpener {
     const std::shared_ptr<const input::SetRecord> record = find_record(context);
     if (!record) return {};
     prepare_state(*record);
+    const std::uint64_t set_id = context.group.broadcast_value(generate_random_id(), 0);
+    state_->assign_set_id(set_id);
+    state_->select_committed_files(*record);
     const input::PartitionSet missing = locate_copies(context, record);
-    if (missing.get_ranges().empty()) return encode_fields(*record);
+    if (missing.get_ranges().empty()) return encode_fields(SetResult{set_id, *record});
     if (!options_.waits_for_partitions) return {};
     const bool has_absent_hosts = context.layout->own_host.resources.has_absent_hosts;
     const std::string description = fmt::format(

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
+#include "context/loop_state.hpp"
+
 namespace rankscan::stage {
 
 RunIdentity RecordSummary::list_settings() const { return input::SetDefinition{settings}.get_identity(); }
@@ -13,8 +17,14 @@ std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> r
         RecordSummary{record.definition.compute_key(), record.compute_content_hash(), record.origin_id});
     summary.settings = input::make_identity_entries(record.definition.list_settings());
     summary.identity_count = record.definition.identity.size();
+    summary.replaced_origin_ids = record.replaced_origin_ids;
   }
   return summaries;
+}
+
+bool is_replaced(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries) {
+  return std::ranges::any_of(summaries | std::views::join,
+                             [&](const RecordSummary& other) { return input::is_replaced_by(summary, other); });
 }
 
 std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext& context, const std::string& path,
@@ -48,8 +58,14 @@ std::string describe_location(const input::HostLayout& layout, const std::string
   return layout.leaders.size() == 1 ? path : fmt::format("{} on host {}", path, layout.leaders[host].host_id);
 }
 
-DataSet adopt_set(Communicator& communicator, std::shared_ptr<input::DataSetState> state, input::SetRecord record) {
-  state->set_record(std::make_shared<const input::SetRecord>(std::move(record)));
+input::SetWriter get_set_writer(Communicator& communicator) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  return {state.job_id, state.member_hash};
+}
+
+DataSet adopt_set(Communicator& communicator, std::shared_ptr<input::DataSetState> state, SetResult result) {
+  state->assign_set_id(result.set_id);
+  state->set_record(std::make_shared<const input::SetRecord>(std::move(result.record)));
   input::get_host_network(communicator)->add_set(state);
   const std::shared_ptr<const input::SetPlacement> placement = state->get_remote()->get_placement();
   if (placement && placement->layout->is_leader) state->start_restoration(state->get_record()->copy_count);

@@ -15,14 +15,19 @@ struct RecordSummary {
   std::uint64_t origin_id = 0;
   std::vector<input::IdentityEntry> settings{};  // SetDefinition::list_settings, which begins with the identity.
   std::uint64_t identity_count = 0;
+  std::vector<std::uint64_t> replaced_origin_ids{};
 
   [[nodiscard]] RunIdentity list_settings() const;
   static auto get_fields(auto& self) {
-    return std::tie(self.key, self.content_hash, self.origin_id, self.settings, self.identity_count);
+    return std::tie(self.key, self.content_hash, self.origin_id, self.settings, self.identity_count,
+                    self.replaced_origin_ids);
   }
 };
 
 [[nodiscard]] std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records);
+
+// True if a record of any host replaces that of `summary`.
+[[nodiscard]] bool is_replaced(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries);
 
 // Collective. `summaries` is by host index, and `own_records` are those that this leader has summarised. Returns
 // the record that `is_selected` accepts, or null. Throws input::AgreedError if that accepts two different sets.
@@ -34,7 +39,17 @@ std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext
 // "PATH on host N", or only the path in a job of one host.
 [[nodiscard]] std::string describe_location(const input::HostLayout& layout, const std::string& path, std::size_t host);
 
-// Completes the `state` of a stage that has returned `record`, and lets later epochs find its copies.
-DataSet adopt_set(Communicator& communicator, std::shared_ptr<input::DataSetState> state, input::SetRecord record);
+// What a stage gives all ranks for their handles.
+struct SetResult {
+  std::uint64_t set_id = 0;
+  input::SetRecord record{};
+
+  static auto get_fields(auto& self) { return std::tie(self.set_id, self.record); }
+};
+
+[[nodiscard]] input::SetWriter get_set_writer(Communicator& communicator);
+
+// Completes the `state` of a stage that has returned `result`, and lets later epochs find its copies.
+DataSet adopt_set(Communicator& communicator, std::shared_ptr<input::DataSetState> state, SetResult result);
 
 }  // namespace rankscan::stage

@@ -8,11 +8,10 @@ namespace {
 
 struct ReturnedSet {
   std::uint64_t key = 0;
-  std::uint64_t set_id = 0;
   bool is_durable = true;
-  input::SetRecord record{};
+  stage::SetResult result{};
 
-  static auto get_fields(auto& self) { return std::tie(self.key, self.set_id, self.is_durable, self.record); }
+  static auto get_fields(auto& self) { return std::tie(self.key, self.is_durable, self.result); }
 };
 
 struct EncodedLeaderResult {
@@ -31,7 +30,7 @@ ReturnedSet describe_set(const input::DataSetState& state, const LeaderOptions& 
     throw std::invalid_argument(fmt::format("the returned data set is in {}, but the directory of run_on_leaders is {}",
                                             set.directories.front().native(), options.directory.native()));
   }
-  return {set.key, set.set_id, set.is_durable, *state.get_record()};
+  return {set.key, set.is_durable, {set.set_id, *state.get_record()}};
 }
 
 }  // namespace
@@ -70,10 +69,15 @@ LeaderResult run_on_leaders(Communicator& communicator, const LeaderOptions& opt
   }
   if (!encoded.set || own_set) return {std::move(encoded.summary), std::move(own_set)};
   const ReturnedSet& set = *encoded.set;
-  auto state = std::make_shared<input::DataSetState>(
-      input::SetOptions{{options.directory}, set.key, set.set_id, set.is_durable, false, options.io_timeout},
-      input::get_host_network(communicator));
-  return {std::move(encoded.summary), stage::adopt_set(communicator, std::move(state), std::move(encoded.set->record))};
+  auto state = std::make_shared<input::DataSetState>(input::SetOptions{{options.directory},
+                                                                       set.key,
+                                                                       set.result.set_id,
+                                                                       set.is_durable,
+                                                                       false,
+                                                                       options.io_timeout,
+                                                                       stage::get_set_writer(communicator)},
+                                                     input::get_host_network(communicator));
+  return {std::move(encoded.summary), stage::adopt_set(communicator, std::move(state), std::move(encoded.set->result))};
 }
 
 }  // namespace rankscan

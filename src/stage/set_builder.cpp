@@ -3,7 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
+#include "input/set_directory.hpp"
+#include "system/diagnostic.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::stage {
@@ -12,23 +15,25 @@ namespace {
 // Ends a job whose files are removed as fast as it writes them.
 constexpr int kMaxRepairCount = 8;
 
-// A host proves that it shares the first host's directory by seeing the file that this host has just created.
-std::string format_probe_name(std::uint64_t probe_id) { return input::format_file_stem(probe_id, 0) + ".probe"; }
-
-// Returns 0 if the directory is read-only.
-std::uint64_t create_probe(const storage::Directory& directory, bool is_durable) try {
-  const std::uint64_t probe_id = generate_random_id() | 1U;
-  input::create_unique_file(directory, format_probe_name(probe_id), is_durable);
-  return probe_id;
+// A host proves that it shares the first host's directory by seeing the file that this host has just created. Returns
+// its name, which is empty if the directory is read-only.
+std::string create_probe(const storage::Directory& directory, std::uint64_t key, std::uint64_t origin_id,
+                         bool is_durable) try {
+  std::string name = input::format_file_stem(key, origin_id, generate_random_id()) + std::string(input::kProbeSuffix);
+  input::create_unique_file(directory, name, is_durable);
+  return name;
 } catch (const std::system_error& error) {
   if (!storage::is_write_forbidden(error)) throw;
-  return 0;
+  return {};
 }
 
 // A process that was killed may have appended to an index file without synchronising it.
-void synchronise_index_files(const storage::Directory& directory, std::uint64_t key) {
+void synchronise_index_files(const storage::Directory& directory, std::uint64_t key, std::uint64_t origin_id) {
   for (const std::string& name : directory.list_files()) {
-    if (input::parse_file_key(name) == key && name.ends_with(input::kIndexFileSuffix) && !directory.flush_file(name)) {
+    const std::optional<input::SetFileName> file = input::parse_set_file_name(name);
+    if (!file || file->key != key || !name.ends_with(input::kIndexFileSuffix)) continue;
+    // Another job may remove its own files meanwhile.
+    if (!directory.flush_file(name) && (file->origin_id == origin_id || directory.read_status(name))) {
       throw std::runtime_error(fmt::format("cannot synchronise {}", directory.get_path(name)));
     }
   }
@@ -56,17 +61,22 @@ struct SharingReport {
 }  // namespace
 
 struct SetBuilder::DirectoryReport {
+  std::uint64_t own_origin_id = 0;
+  bool has_origin = false;  // Otherwise the next two are proposals.
   std::uint64_t origin_id = 0;
+  std::uint64_t set_id = 0;
   bool has_started = false;
   bool is_committed = false;
   bool is_resumed = false;
   bool replaces_other_set = false;
+  bool is_directory_absent = false;
   std::vector<RecordSummary> records{};
-  std::uint64_t probe_id = 0;
+  std::string probe_name{};
 
   static auto get_fields(auto& self) {
-    return std::tie(self.origin_id, self.has_started, self.is_committed, self.is_resumed, self.replaces_other_set,
-                    self.records, self.probe_id);
+    return std::tie(self.own_origin_id, self.has_origin, self.origin_id, self.set_id, self.has_started,
+                    self.is_committed, self.is_resumed, self.replaces_other_set, self.is_directory_absent, self.records,
+                    self.probe_name);
   }
 };
 
@@ -79,7 +89,7 @@ SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definiti
       write_task_(std::move(write_task)),
       options_(std::move(options)),
       log_(std::move(log)),
-      origin_id_(origin_id),
+      own_origin_id_(origin_id),
       runner_(tasks_, options_, std::bind_front(&SetBuilder::run_task, this), *log_, true) {}
 
 std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
@@ -127,32 +137,44 @@ auto SetBuilder::gather_job_results(const input::LeaderContext& context, Job job
   return context.group.gather_reports<Result>([&] { return poll_job(context, result); });
 }
 
-std::vector<std::uint64_t> SetBuilder::examine_records(const input::LeaderContext& context,
-                                                       std::span<const DirectoryReport> reports,
-                                                       std::span<const input::SetRecord> own_records, bool is_new) {
+void SetBuilder::examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
+                                 std::span<const input::SetRecord> own_records, bool is_new) {
   const std::uint64_t key = state_.get_options().key;
   const bool is_resumed = std::ranges::all_of(reports, &DirectoryReport::is_resumed);
   const bool replaces_other_set = std::ranges::all_of(reports, &DirectoryReport::replaces_other_set);
-  const auto is_reused = [&](const RecordSummary& summary) {
-    const bool is_own = std::ranges::count(reports, summary.origin_id, &DirectoryReport::origin_id) != 0;
-    return summary.key == key && (is_own || (is_resumed && !definition_.identity.empty()));
-  };
+  const auto found_report = std::ranges::find(reports, true, &DirectoryReport::has_origin);
+  const DirectoryReport& first_report = found_report != reports.end() ? *found_report : reports.front();
   std::vector<std::vector<RecordSummary>> summaries;
   for (const DirectoryReport& report : reports) summaries.push_back(report.records);
+  const auto is_own = [&](const RecordSummary& summary) {
+    return summary.key == key && (first_report.has_origin ? summary.origin_id == first_report.origin_id
+                                                          : std::ranges::count(reports, summary.origin_id,
+                                                                               &DirectoryReport::own_origin_id) != 0);
+  };
+  const auto is_resumable = [&](const RecordSummary& summary) {
+    return summary.key == key && is_resumed && !definition_.identity.empty() && !is_replaced(summary, summaries);
+  };
   const std::string path = options_.directory;
-  const std::shared_ptr<const input::SetRecord> record =
-      select_record(context, path, summaries, own_records, is_reused);
+  std::shared_ptr<const input::SetRecord> record = select_record(context, path, summaries, own_records, is_own);
+  if (!record) record = select_record(context, path, summaries, own_records, is_resumable);
   if (record && !adopt_record(*record)) {
     throw input::AgreedError(StatusCode::kMismatch, input::describe_different_sets(path, {}, {}));
   }
-  std::vector<std::uint64_t> replaced_keys;
+  const std::uint64_t origin_id = record && !first_report.has_origin ? record->origin_id : first_report.origin_id;
+  // If a concurrent job has committed these cells while the tasks were running, this job still completes its own files.
+  const bool is_stored = record && record->origin_id == origin_id;
+  is_committed_ = is_committed_ || is_stored;
+  recorded_origin_ids_ = is_stored ? record->replaced_origin_ids : std::vector<std::uint64_t>();
+  std::set<std::uint64_t> replaced_ids(recorded_origin_ids_.begin(), recorded_origin_ids_.end());
+  bool replaces_own_key = false;
   for (std::size_t host = 0; host < summaries.size(); ++host) {
     for (const RecordSummary& summary : summaries[host]) {
-      // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
-      if (is_reused(summary) || (summary.key == key && (record || !is_new))) continue;
+      if (summary.origin_id == origin_id || is_resumable(summary)) continue;
       if (replaces_other_set || (summary.key == key && is_resumed)) {
-        if (host == context.layout->own_index) replaced_keys.push_back(summary.key);
-      } else if (is_new && !record) {
+        replaced_ids.insert(summary.origin_id);
+        replaces_own_key = replaces_own_key || summary.key == key;
+      } else if (is_new && !record && !is_replaced(summary, summaries)) {
+        // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
         const std::string location = describe_location(*context.layout, path, host);
         throw input::AgreedError(
             StatusCode::kInvalidArgument,
@@ -163,7 +185,18 @@ std::vector<std::uint64_t> SetBuilder::examine_records(const input::LeaderContex
       }
     }
   }
-  return replaced_keys;
+  if (replaces_own_key && !replaces_other_set && is_new && !record && context.layout->own_index == 0) {
+    print_diagnostic(
+        fmt::format("warning: writing the data set in {} again, because a resume needs an identity", path));
+  }
+  replaced_origin_ids_.assign(replaced_ids.begin(), replaced_ids.end());
+  if (!is_stored) recorded_origin_ids_ = replaced_origin_ids_;
+  state_.assign_set_id(first_report.set_id);
+  state_.assign_origin(origin_id, !is_committed_ || !options_.is_durable);
+  if (replaces_own_key || !recorded_origin_ids_.empty()) {
+    state_.get_files()->select_files(origin_id, true);
+  }
+  has_origin_ = true;
 }
 
 bool SetBuilder::adopt_record(const input::SetRecord& record) {
@@ -174,47 +207,61 @@ bool SetBuilder::adopt_record(const input::SetRecord& record) {
     chunk += record.chunk_counts[index];
     is_equal = log_->record_outcome({.task_index = index, .result = encode_fields(output)}, 0) && is_equal;
   }
-  is_committed_ = true;
   return is_equal;
 }
 
 bool SetBuilder::open_directories(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
+  const input::SetOptions& set = state_.get_options();
   const auto records = std::make_shared<std::vector<input::SetRecord>>();
-  const bool is_durable = options_.is_durable;
-  const std::vector<DirectoryReport> reports = gather_job_results(
-      context, [records, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
-                report = DirectoryReport{origin_id_, has_started_, is_committed_, options_.resume,
-                                         options_.replaces_other_set}](const storage::Directory& directory) mutable {
-        if (is_durable) *records = input::read_set_records(directory);
+  const DirectoryReport own_report{own_origin_id_,
+                                   has_origin_,
+                                   has_origin_ ? state_.get_origin_id() : own_origin_id_,
+                                   set.set_id,
+                                   has_started_,
+                                   is_committed_,
+                                   options_.resume,
+                                   options_.replaces_other_set};
+  const std::vector<DirectoryReport> reports =
+      gather_job_results(context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
+                                   report = own_report](const storage::Directory& directory) mutable {
+        report.is_directory_absent = !directory.read_status("");
+        if (set.is_durable) *records = input::read_set_records(directory);
         report.records = summarize_records(*records);
-        if (needs_probe) report.probe_id = create_probe(directory, is_durable);
+        if (needs_probe) report.probe_name = create_probe(directory, set.key, report.origin_id, set.is_durable);
         return report;
       });
+  const std::string probe_name = reports.front().probe_name;
+  // It is removed once all hosts have looked for it, and also after a refusal.
+  const auto remove_probe = [&](input::DirectoryWorker* worker) {
+    if (layout.own_index != 0 || probe_name.empty()) return;
+    const auto remove_file = [probe_name](const storage::Directory& directory) { directory.remove_file(probe_name); };
+    worker->submit_job(remove_file).wait_for(input::kLeaderPollInterval);
+  };
+  const std::unique_ptr<input::DirectoryWorker, decltype(remove_probe)> probe_guard(
+      &state_.get_worker(layout.own_host.resources), remove_probe);
   const bool has_started = std::ranges::any_of(reports, &DirectoryReport::has_started);
   const bool is_new = !has_started && log_->is_empty();
   // The plan of the copies depends on it, so a restarted rank needs the same value.
   is_committed_ = std::ranges::any_of(reports, &DirectoryReport::is_committed);
-  const std::vector<std::uint64_t> replaced_keys = examine_records(context, reports, *records, is_new);
-  const std::vector<std::uint64_t> open_keys = context.network.list_keys();
-  const std::string probe_name = format_probe_name(reports.front().probe_id);
+  examine_records(context, reports, *records, is_new);
+  std::vector<std::uint64_t> kept_origin_ids = context.network.list_origin_ids();
+  kept_origin_ids.push_back(state_.get_origin_id());
+  for (const DirectoryReport& report : reports) {
+    for (const RecordSummary& summary : report.records) kept_origin_ids.push_back(summary.origin_id);
+  }
   const std::vector<SharingReport> sharing_reports = gather_job_results(
-      context, [probe_name, replaced_keys, open_keys, must_clean = is_new && !is_committed_,
+      context, [probe_name, kept_origin_ids, writer = set.writer, must_clean = is_new && !is_committed_,
                 is_only_host = layout.leaders.size() == 1,
                 is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
-        for (const std::uint64_t replaced_key : replaced_keys) input::remove_set_files(directory, replaced_key);
-        if (must_clean) input::remove_uncommitted_files(directory, open_keys, probe_name);
-        if (!is_only_host) return SharingReport{directory.read_status(probe_name).has_value()};
+        if (must_clean) input::remove_abandoned_sets(directory, writer, kept_origin_ids);
+        if (!is_only_host) return SharingReport{!probe_name.empty() && directory.read_status(probe_name).has_value()};
         if (is_only_machine) return SharingReport();
         directory.create();
         return SharingReport{directory.is_on_network_file_system()};
       });
   is_shared_ = std::ranges::all_of(sharing_reports, &SharingReport::is_shared);
-  if (layout.own_index == 0 && reports.front().probe_id != 0) {
-    state_.get_worker(layout.own_host.resources).submit_job([probe_name](const storage::Directory& directory) {
-      directory.remove_file(probe_name);
-    });
-  }
+  has_created_directory_ = has_created_directory_ || reports[is_shared_ ? 0 : layout.own_index].is_directory_absent;
   return has_started;
 }
 
@@ -236,7 +283,8 @@ std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) c
 
 std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
   if (!log_->has_all_results()) return nullptr;
-  input::SetRecord record{definition_, origin_id_, count_required_copies(layout)};
+  input::SetRecord record{definition_, state_.get_origin_id(), count_required_copies(layout)};
+  record.replaced_origin_ids = recorded_origin_ids_;
   for (const TaskEntry& entry : log_->get_entries()) {
     auto output = input::decode_message<TaskOutput>(entry.result);
     record.chunks.insert(record.chunks.end(), output.chunks.begin(), output.chunks.end());
@@ -350,17 +398,24 @@ void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
 }
 
 void SetBuilder::commit_set(const input::LeaderContext& context) {
-  is_committed_ = true;
-  if (!options_.is_durable) return;
   const bool is_writer = !is_shared_ || context.layout->own_index == 0;
-  gather_job_results(
-      context, [record = record_, key = state_.get_options().key, is_writer](const storage::Directory& directory) {
-        if (is_writer) {
-          synchronise_index_files(directory, key);
+  if (options_.is_durable) {
+    gather_job_results(
+        context, [record = record_, key = state_.get_options().key, is_writer](const storage::Directory& directory) {
+          if (!is_writer) return true;
+          synchronise_index_files(directory, key, record->origin_id);
           input::publish_set_record(directory, *record);
-        }
-        return true;
-      });
+          input::remove_claims(directory, record->origin_id);
+          return true;
+        });
+  }
+  is_committed_ = true;
+  if (replaced_origin_ids_.empty()) return;
+  gather_job_results(context,
+                     [record = record_, ids = replaced_origin_ids_, is_writer](const storage::Directory& directory) {
+                       if (is_writer) input::complete_replacement(directory, *record, ids);
+                       return true;
+                     });
 }
 
 std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::LeaderContext& context) {
@@ -392,7 +447,10 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
 }
 
 void SetBuilder::finish_stage(const input::SetRecord& record) {
-  origin_id_ = record.origin_id;
+  state_.select_committed_files(record);
+  has_origin_ = is_committed_ = true;
+  // A recomputation must not replace a later set.
+  options_.resume = options_.replaces_other_set = false;
   if (options_.is_recomputable) adopt_record(record);
   has_started_ = false;
   record_.reset();

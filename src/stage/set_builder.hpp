@@ -26,7 +26,11 @@ class SetBuilder {
   void report_statistics() { runner_.report_statistics(); }
   // After the stage has returned. A restarted rank has no other source for its log.
   void finish_stage(const input::SetRecord& record);
-  [[nodiscard]] bool has_uncommitted_files() const noexcept { return !is_committed_ && !missing_.empty(); }
+  // Once this leader has reported that it has all results, another one may store the commit record at any time.
+  [[nodiscard]] bool has_uncommitted_files() const {
+    return !missing_.empty() && (!options_.is_durable || !log_->has_all_results()) && !is_committed_;
+  }
+  [[nodiscard]] bool has_created_directory() const noexcept { return has_created_directory_; }
 
  private:
   struct DirectoryReport;
@@ -40,10 +44,9 @@ class SetBuilder {
 
   // Returns true if any host has started a task.
   bool open_directories(const input::LeaderContext& context);
-  // Adopts the set that the stage may reuse, or refuses another one. Returns the keys of this host's sets to remove.
-  std::vector<std::uint64_t> examine_records(const input::LeaderContext& context,
-                                             std::span<const DirectoryReport> reports,
-                                             std::span<const input::SetRecord> own_records, bool is_new);
+  // Agrees on the origin. Adopts the set that the stage may reuse, and refuses another one or plans its replacement.
+  void examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
+                       std::span<const input::SetRecord> own_records, bool is_new);
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
   void open_store(const input::HostLayout& layout);
@@ -67,13 +70,18 @@ class SetBuilder {
   std::function<void(DataSetWriter&)> write_task_;
   DataSetOptions options_;
   std::shared_ptr<TaskLog> log_;
-  std::uint64_t origin_id_;
+  std::uint64_t own_origin_id_;  // Of this call.
+
+  bool has_origin_ = false;  // `state_` has the agreed ids. They never change, because the store uses them.
+  std::vector<std::uint64_t> replaced_origin_ids_;  // Of the sets to remove after the commit.
+  std::vector<std::uint64_t> recorded_origin_ids_;  // Those of them that the commit record lists.
+  bool has_created_directory_ = false;
 
   std::shared_ptr<const input::SetRecord> record_;  // Of the latest inspection, if the log then had all results.
   std::vector<input::PartitionSet> missing_;        // By host: what it should have, and did not have completely.
   input::ServerAddress server_;
   bool is_shared_ = false;     // All hosts use one directory, which needs no further copy.
-  bool is_committed_ = false;  // Some directory may have the record.
+  bool is_committed_ = false;  // Some directory has the record, or a temporary set has been complete.
   bool has_started_ = false;   // This process has been given tasks.
   std::optional<Nanoseconds> wait_deadline_;
 

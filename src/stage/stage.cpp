@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <optional>
 
 #include "context/loop_state.hpp"
@@ -204,9 +205,11 @@ std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage
     return program->allocate_origin_id(stage_key);
   }
   const detail::LoopState& state = detail::get_loop_state(communicator);
-  // A loop repeats its callbacks without a mark.
-  if (state.is_in_loop) return state.job_id + hash_position(state);
-  return state.job_id + state.history->directory_keys->allocate_key(std::to_string(stage_key));
+  // A loop repeats its callbacks without a mark, and run_stage_attempts refuses two equal stages in them.
+  const std::array words{
+      state.job_id, stage_key,
+      state.is_in_loop ? state.loop_key : state.allocate_call_key(fmt::format("set {:016x}", stage_key))};
+  return storage::compute_checksum(std::as_bytes(std::span(words)));
 }
 
 std::uint64_t hash_task_names(std::span<const Task> tasks) {

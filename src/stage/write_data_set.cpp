@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "stage/set_builder.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan {
 namespace {
@@ -52,10 +53,11 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   const auto state =
       std::make_shared<input::DataSetState>(input::SetOptions{{options.directory.empty() ? "." : options.directory},
                                                               key,
-                                                              key + stage_key,
+                                                              generate_random_id(),
                                                               options.is_durable,
                                                               options.is_recomputable,
-                                                              options.io_timeout},
+                                                              options.io_timeout,
+                                                              stage::get_set_writer(communicator)},
                                             input::get_host_network(communicator));
   const stage::RetainedTaskLog log(communicator, stage_key, tasks.size());
   auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log(),
@@ -64,26 +66,27 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   // After any other failure, the other hosts may continue with the files of a shared directory.
   description.on_agreed_error = [&] { must_remove_files = builder->has_uncommitted_files(); };
   const auto run_attempt = [&](const input::LeaderContext& context) {
-    std::vector<std::byte> record = encode_fields(*builder->build_set(context));
+    const std::shared_ptr<const input::SetRecord> record = builder->build_set(context);
     builder->report_statistics();
-    return record;
+    return encode_fields(stage::SetResult{state->get_options().set_id, *record});
   };
   std::vector<std::byte> bytes;
   try {
     bytes = stage::run_leader_stage(communicator, description, log.get_log().get(), run_attempt);
   } catch (const Error&) {
+    const bool has_created_directory = builder->has_created_directory();
     builder.reset();
-    if (must_remove_files) state->remove();
+    if (must_remove_files) state->remove(has_created_directory);
     throw;
   }
-  auto record = input::decode_message<input::SetRecord>(bytes);
-  builder->finish_stage(record);
+  auto result = input::decode_message<stage::SetResult>(bytes);
+  builder->finish_stage(result.record);
   if (options.is_recomputable) {
     state->recompute_cells = [builder](const input::LeaderContext& context) {
       builder->finish_stage(*builder->build_set(context));
     };
   }
-  return stage::adopt_set(communicator, state, std::move(record));
+  return stage::adopt_set(communicator, state, std::move(result));
 }
 
 }  // namespace rankscan

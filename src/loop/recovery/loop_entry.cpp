@@ -59,7 +59,8 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
       initial_carry_(initial_carry.begin(), initial_carry.end()),
       initial_hash_(storage::compute_checksum(initial_carry)),
       recovery_count_(communicator.get_recovery_count()) {
-  const detail::LoopState& state = detail::get_loop_state(communicator);
+  detail::LoopState& state = detail::get_loop_state(communicator);
+  state.loop_key = state.allocate_call_key(fmt::format("loop {:016x}", configuration_.result_hash));
   if (log_.has_delivered(configuration_.result_hash)) repetition_path_ = state.position.hash_path();
   // A new process that omits the first of two equal loops makes the same call as one that does not.
   if (state.history->may_restart() && !state.is_subgroup && !state.position.get_state_size() &&

@@ -1,6 +1,8 @@
 #include "storage/io/directory.hpp"
 
 #include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cerrno>
 #include <system_error>
@@ -96,6 +98,24 @@ void DirectoryFile::append(std::span<const std::byte> bytes) {
 void DirectoryFile::sync() const {
   directory_->run_operation("synchronise", path_, 0,
                             [&](FileSystem& file_system) { return file_system.sync_file(descriptor_); });
+}
+
+bool DirectoryFile::apply_lock(int operation) const {
+  return directory_->run_operation("lock", path_, 0, [&](FileSystem& /*file_system*/) {
+    return file_io::retry_on_interrupt([&] { return ::flock(descriptor_, operation); }) == 0 ? 1 : 0;
+  }) != 0;
+}
+
+bool DirectoryFile::lock_shared() const { return apply_lock(LOCK_SH); }
+
+bool DirectoryFile::try_lock_exclusive() const { return apply_lock(LOCK_EX | LOCK_NB); }
+
+bool DirectoryFile::is_removed() const {
+  return directory_->run_operation("look up", path_, 0, [&](FileSystem& /*file_system*/) {
+    struct stat opened {};
+    struct stat named {};
+    return ::fstat(descriptor_, &opened) != 0 || ::stat(path_.c_str(), &named) != 0 || opened.st_ino != named.st_ino;
+  }) != 0;
 }
 
 Directory::Directory(FileSystem& file_system, const std::filesystem::path& path, std::shared_ptr<IoWatchdog> watchdog)

@@ -41,9 +41,16 @@ class DirectoryFile {
   void disable_writeback() noexcept { writeback_offset_ = UINT64_MAX; }
   void append(std::span<const std::byte> bytes);
   void sync() const;
+  // An advisory lock, which lasts until the file is closed. Both return false if the file system has no such locks.
+  [[nodiscard]] bool lock_shared() const;
+  [[nodiscard]] bool try_lock_exclusive() const;
+  // True unless the path still names this file.
+  [[nodiscard]] bool is_removed() const;
 
  private:
   friend class Directory;
+
+  [[nodiscard]] bool apply_lock(int operation) const;
 
   const Directory* directory_;
   std::string path_;

@@ -1,4 +1,5 @@
 #include "input/fragment_store.hpp"
+#include "input/set_file_name.hpp"
 
 #include <gtest/gtest.h>
 

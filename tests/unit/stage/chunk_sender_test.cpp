@@ -36,7 +36,7 @@ TEST(ChunkSender, AStalledReceiverDelaysNeitherTheTasksNorTheOtherReceivers) {
     };
     servers.emplace_back(std::move(listener), copies[host].server.key, count_fragments, 4, input::kMaxMessageBytes);
   }
-  const auto remote = std::make_shared<input::RemoteCopies>(std::make_shared<input::CopyClient>(), 0);
+  const auto remote = std::make_shared<input::RemoteCopies>(std::make_shared<input::CopyClient>());
   remote->set_placement(layout, copies, 2);
   ChunkSender sender(nullptr, remote);
   std::vector<input::PartitionSet> targets(3);

@@ -1,0 +1,145 @@
+// Several data sets, subgroups or jobs that use one directory.
+#include "data_set/data_set_job.hpp"
+#include "harness/directory_content.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+class DataSetOrigin : public DataSetJob {
+ protected:
+  DataSetOrigin() { timeout_options_ = "--timeout 30s"; }
+
+  std::string run_scenario(const std::string& scenario, const std::string& options) {
+    program_ = "set_sequence_rank";
+    settings_["SCENARIO"] = scenario;
+    start_machine(options + " --timeout 30s");
+    return wait_for_job(0);
+  }
+
+  // Returns the launcher of a job on one machine, which has stored cells and waits in a task.
+  std::unique_ptr<Subprocess> start_waiting_job() {
+    const std::map<std::string, std::string> settings = settings_;
+    settings_.insert({{"GATE", "parse"}, {"GATE_TASK", "12"}});
+    start_machine("-n 2 --timeout 30s");
+    wait_for_runs("parse", 14);
+    wait_for_index_file(0);
+    settings_ = settings;
+    return std::move(hosts_.extract(0).mapped());
+  }
+};
+
+TEST_F(DataSetOrigin, EachSetInAStageOrACallbackHasItsOwnCells) { run_scenario("nested passes", "-n 2"); }
+
+TEST_F(DataSetOrigin, ARestartedRankRemovesOnlyTheSetOfItsHandle) {
+  run_scenario("restart after removal", "-n 2 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+  EXPECT_TRUE(DataSet::open_local(get_directory(0)).is_local(0));
+}
+
+TEST_F(DataSetOrigin, AJobThatReturnsToAMarkReusesItsNestedSet) {
+  run_scenario("restart after nested set", "-n 2 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+}
+
+TEST_F(DataSetOrigin, HostsServeSetsWithEqualDefinitionsFromTheirOwnDirectories) {
+  program_ = "set_sequence_rank";
+  settings_["SCENARIO"] = "equal sets";
+  start_job(3);
+  wait_for_job(0);
+}
+
+TEST_F(DataSetOrigin, ASubgroupRefusesTheSetOfAnother) {
+  EXPECT_THAT(
+      find_matches(run_scenario("sets of subgroups", "-n 4"), "subgroup (.) failed: .* already has the data set"),
+      testing::ElementsAre("1", "1"));
+}
+
+TEST_F(DataSetOrigin, ASubgroupDoesNotContinueTheRunOfAnother) {
+  EXPECT_THAT(run_scenario("loops of subgroups", "-n 4"), testing::Not(HasSubstr("failed")));
+}
+
+TEST_F(DataSetOrigin, SubgroupsKeepTheOpenTemporarySetOfTheJob) {
+  EXPECT_THAT(run_scenario("temporary sets", "-n 4"), testing::Not(HasSubstr("failed")));
+}
+
+TEST_F(DataSetOrigin, AStoppedJobRemovesOnlyItsOwnFiles) {
+  const std::unique_ptr<Subprocess> slow_job = start_waiting_job();
+  start_machine("-n 2");
+  const std::string fingerprint = expect_success();
+  ::kill(slow_job->get_pid(), SIGTERM);
+  EXPECT_THAT(slow_job->wait().standard_output, HasSubstr("failed with interrupted"));
+  settings_["OPEN"] = "1";
+  start_machine("-n 2");
+  EXPECT_EQ(expect_success(), fingerprint);
+  EXPECT_EQ(list_files(0, ".cells").size(), 1U);
+}
+
+TEST_F(DataSetOrigin, AnotherJobRemovesUncommittedFilesOnlyOnceTheirWriterHasEnded) {
+  const std::unique_ptr<Subprocess> slow_job = start_waiting_job();
+  const std::filesystem::path path = list_files(0, ".cells").at(0);
+  settings_ = {{"INPUT", "tuesday"}, {"FIRST_BAD_TASK", "0"}};
+  start_machine("-n 2");
+  wait_for_job(1);
+  EXPECT_TRUE(std::filesystem::exists(path));
+  kill_process_tree(*slow_job);
+  slow_job->wait();
+  // The lock lasts until the kernel has closed the files of the killed rank.
+  EXPECT_TRUE(wait_until([&] {
+    start_machine("-n 2");
+    wait_for_job(1);
+    return std::filesystem::is_empty(get_directory(0));
+  }));
+}
+
+TEST_F(DataSetOrigin, AReplacementThatFailsKeepsTheEarlierSet) {
+  settings_["INPUT"] = "";
+  start_job(3);
+  expect_success();
+  std::vector<DirectoryContent> contents;
+  for (const int host : {0, 1, 2}) contents.push_back(read_directory_content(get_directory(host)));
+  for (const char* const input : {"", "tuesday"}) {
+    settings_ = {{"INPUT", input}, {"REPLACE", *input == 0 ? "0" : "1"}, {"FIRST_BAD_TASK", "20"}};
+    start_job(3);
+    EXPECT_THAT(wait_for_job(1), HasSubstr("bad row in file-20"));
+    for (const int host : {0, 1, 2})
+      EXPECT_THAT(list_changed_files(contents[host], get_directory(host)), testing::IsEmpty());
+  }
+}
+
+TEST_F(DataSetOrigin, TheSetOfAHostThatMissedItsReplacementIsIgnored) {
+  settings_["INPUT"] = "";
+  create_file("changed");
+  start_job(3);
+  for (const int host : {0, 1, 2}) wait_for_host(host);
+  std::filesystem::remove(get_path("changed"));
+  start_job(2);
+  const std::string fingerprint = expect_success();
+  settings_["OPEN"] = "1";
+  start_job(3);
+  EXPECT_EQ(expect_success(), fingerprint);
+}
+
+TEST_F(DataSetOrigin, ASetOfRelease04IsOpenedResumedAndReplaced) {
+  std::filesystem::create_directories(get_directory(0));
+  std::filesystem::copy(RANKSCAN_SOURCE_DIRECTORY "/tests/process/data_set/stored/0.4.0/set", get_directory(0));
+  const DirectoryContent content = read_directory_content(get_directory(0));
+  for (const char* const is_opened : {"1", "0"}) {
+    settings_ = {{"TASKS", "3"}, {"BYTES", "8"}, {"OPEN", is_opened}};
+    start_job(2);
+    EXPECT_EQ(expect_success(), "3b450b490d373028");
+    EXPECT_THAT(list_runs("parse"), testing::IsEmpty());
+  }
+  EXPECT_EQ(count_min_copies({0, 1}), 2);
+  EXPECT_THAT(list_changed_files(content, get_directory(0)), testing::IsEmpty());
+  settings_.insert({{"RESUME", "0"}, {"REPLACE", "1"}});
+  start_job(2);
+  expect_success();
+  EXPECT_EQ(count_min_copies({0, 1}), 2);
+  EXPECT_THAT(list_changed_files(content, get_directory(0)), testing::SizeIs(content.size()));
+  EXPECT_THAT(read_directory_content(get_directory(0)), testing::SizeIs(3));
+}
+
+}  // namespace
+}  // namespace rankscan::test

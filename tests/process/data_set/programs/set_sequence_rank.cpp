@@ -1,0 +1,179 @@
+// Programs that write several data sets or runs into one directory. SET_SCENARIO selects one. A rank prints "WRONG" if
+// it reads another call's data.
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+#include <map>
+
+#include "rankscan/rankscan.hpp"
+
+namespace {
+
+using rankscan::Communicator;
+using rankscan::DataSet;
+using rankscan::DataSetOptions;
+
+std::string get_variable(const char* name) {
+  const char* const text = std::getenv(name);
+  return text != nullptr ? text : "";
+}
+
+const std::filesystem::path kDirectory = get_variable("SET_DIRECTORY");
+constexpr std::uint64_t kPartitionCount = 6;
+
+DataSetOptions make_options(const std::string& stage) {
+  DataSetOptions options;
+  options.stage = stage;
+  options.directory = kDirectory;
+  options.partition_count = kPartitionCount;
+  return options;
+}
+
+DataSet write_value(Communicator& communicator, std::int64_t value, const DataSetOptions& options) {
+  const auto write_task = [value](rankscan::DataSetWriter& writer) {
+    for (std::uint64_t partition = 0; partition < kPartitionCount; ++partition)
+      writer.append_record(0, partition, value);
+  };
+  return write_data_set(communicator, std::vector<rankscan::Task>{{"task"}}, write_task, options);
+}
+
+void check_value(const DataSet& set, std::int64_t expected) {
+  rankscan::DataSetReader reader = set.make_reader();
+  for (std::uint64_t partition = 0; partition < kPartitionCount; ++partition) {
+    if (!std::ranges::equal(reader.read(0, partition), std::as_bytes(std::span(&expected, 1)))) std::puts("WRONG cell");
+  }
+}
+
+void kill_rank_once(const Communicator& job, int rank) {
+  const std::filesystem::path path = std::filesystem::path(get_variable("SET_CONTROL")) / "killed";
+  if (job.rank() != rank || std::filesystem::exists(path)) return;
+  std::ofstream(path).close();
+  std::raise(SIGKILL);
+}
+
+void run_in_stage(Communicator& job, const std::string& stage, const std::function<void()>& function) {
+  run_stage(job, {.stage = stage, .is_relocatable = true}, [&] {
+    function();
+    job.barrier().throw_if_failed();
+    return std::vector<std::byte>();
+  });
+}
+
+void write_nested_passes(Communicator& job) {
+  const auto write_passes = [&](std::int64_t first_value) {
+    for (const std::int64_t value : {first_value, first_value + 1}) {
+      DataSetOptions options = make_options("pass " + std::to_string(value % 2));
+      options.replaces_other_set = true;
+      check_value(write_value(job, value, options), value);
+    }
+  };
+  run_in_stage(job, "first", [&] { write_passes(10); });
+  run_in_stage(job, "second", [&] { write_passes(20); });
+  const auto on_finish = [&](const rankscan::StepLoopSummary&, std::span<const std::byte>) { write_passes(30); };
+  rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 1, .on_finish = on_finish})
+      .run({0}, [](const rankscan::StepContext&, std::span<int>, rankscan::StepOutput&) {});
+}
+
+// The restarted rank repeats the first remove(). Both sets have the same cells.
+void restart_after_removal(Communicator& job) {
+  write_value(job, 1, make_options("first")).remove();
+  const DataSet set = write_value(job, 1, make_options("second"));
+  run_in_stage(job, "kill", [&] { kill_rank_once(job, 1); });
+  run_in_stage(job, "check", [&] { check_value(set, 1); });
+}
+
+void restart_after_nested_set(Communicator& job) {
+  run_with_recovery(job, [&] {
+    int day = 0;
+    for (restore_mark(job, day); day < 2; set_mark(job, ++day)) {
+      run_in_stage(job, "day", [&] {
+        DataSetOptions options = make_options("parse");
+        options.directory += std::to_string(day);
+        check_value(write_value(job, day, options), day);
+        if (day == 1) kill_rank_once(job, 1);
+      });
+    }
+  }).throw_if_failed();
+}
+
+// Each host stores only some partitions, and reads the others from the host that serves the set.
+void keep_equal_sets_open(Communicator& job) {
+  std::vector<DataSet> sets;
+  int day = 0;
+  for (restore_mark(job, day); day < 2; set_mark(job, ++day)) {
+    DataSetOptions options = make_options("parse");
+    options.directory += std::to_string(day);
+    options.copy_count = 1;
+    sets.push_back(write_value(job, day, options));
+    sets.push_back(open_data_set(job, options.directory).value());
+  }
+  run_in_stage(job, "check", [&] {
+    for (std::size_t index = 0; index < sets.size(); ++index) check_value(sets[index], std::int64_t(index / 2));
+  });
+}
+
+// The subgroup of the odd ranks begins once that of the even ones has finished.
+void run_subgroups_in_order(Communicator& job, const std::function<void(Communicator&, int)>& function) {
+  const int color = job.rank() % 2;
+  Communicator subgroup = job.split(color).value();
+  if (color == 1) job.barrier().throw_if_failed();
+  try {
+    function(subgroup, color);
+  } catch (const rankscan::Error& error) {
+    std::printf("subgroup %d failed: %s\n", color, error.what());
+  }
+  if (color == 0) job.barrier().throw_if_failed();
+  job.barrier().throw_if_failed();
+}
+
+void write_sets_of_subgroups(Communicator& job) {
+  run_subgroups_in_order(job, [](Communicator& subgroup, int color) {
+    check_value(write_value(subgroup, color, make_options("parse")), color);
+  });
+}
+
+void run_loops_of_subgroups(Communicator& job) {
+  run_subgroups_in_order(job, [](Communicator& subgroup, int color) {
+    rankscan::StepLoopOptions options{.step_count = 10};
+    options.output.directory = kDirectory;
+    options.output.resume = true;
+    const auto result = rankscan::StepLoop(subgroup, rankscan::make_sum_operator<int>(), options)
+                            .run({0}, [&](const rankscan::StepContext&, std::span<int> sum, rankscan::StepOutput&) {
+                              sum[0] += color + 1;
+                            });
+    if (result.carry[0] != 10 * subgroup.size() * (color + 1)) std::puts("WRONG carry");
+  });
+}
+
+// All three sets have the same key. The subgroups' sets are removed first.
+void write_temporary_sets(Communicator& job) {
+  DataSetOptions options = make_options("shuffle");
+  options.is_durable = false;
+  const DataSet set = write_value(job, 7, options);
+  run_subgroups_in_order(job, [&](Communicator& subgroup, int color) {
+    const DataSet own_set = write_value(subgroup, color, options);
+    check_value(own_set, color);
+    subgroup.barrier().throw_if_failed();
+    own_set.remove();
+  });
+  check_value(set, 7);
+}
+
+}  // namespace
+
+int main() try {
+  const std::map<std::string, void (*)(Communicator&)> scenarios{
+      {"nested passes", &write_nested_passes},
+      {"restart after removal", &restart_after_removal},
+      {"restart after nested set", &restart_after_nested_set},
+      {"equal sets", &keep_equal_sets_open},
+      {"sets of subgroups", &write_sets_of_subgroups},
+      {"loops of subgroups", &run_loops_of_subgroups},
+      {"temporary sets", &write_temporary_sets}};
+  Communicator job = Communicator::connect();
+  scenarios.at(get_variable("SET_SCENARIO"))(job);
+} catch (const std::exception& error) {
+  std::printf("failed: %s\n", error.what());
+  return EXIT_FAILURE;
+}
