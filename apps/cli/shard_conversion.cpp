@@ -72,7 +72,8 @@ replay::EventSummary write_shards(Communicator& communicator, const replay::Trad
                                 .partition_count = shards.partition_count,
                                 .copy_count = shards.copy_count,
                                 .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
-  if (shards.step_count != 0)
+  options.has_given_step_count = shards.step_count != 0;
+  if (options.has_given_step_count)
     options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
   if (!shards.generated) return replay::ingest_trades(communicator, options).summary;
   const replay::InputConfig config{.event_count = shards.generated->event_count,

@@ -64,6 +64,7 @@ struct ReplayConfig {
   // Both are 0 until the job has chosen them, unless an option gives them.
   std::uint64_t step_count = 0;
   std::uint64_t partition_count = 0;
+  bool has_given_step_count = false;  // The rank sets it before it chooses one.
   Surcharge surcharge;
   std::uint64_t window = 0;      // As StepLoopOptions::window.
   bool is_blocking = false;      // Commit::kBlocking instead of Commit::kDeferred.

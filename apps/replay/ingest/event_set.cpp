@@ -44,7 +44,7 @@ struct StoredDescription {
 }  // namespace
 
 std::string encode_input_description(const InputDescription& description) {
-  const auto& [summary, metadata, has_lengthened_steps] = description;
+  const auto& [summary, metadata, has_default_steps] = description;
   StoredDescription stored{summary.event_count,
                            summary.fingerprint,
                            encode_book_names(summary.book_names),
@@ -56,7 +56,7 @@ std::string encode_input_description(const InputDescription& description) {
     Attachment& attachment = stored.attachments.emplace_back(Attachment{name});
     while (blocks.has_next_block()) attachment.blocks.push_back(blocks.read_next_block());
   }
-  if (has_lengthened_steps) stored.attachments.push_back({kLengthenedStepsName});
+  if (has_default_steps) stored.attachments.push_back({kLengthenedStepsName});
   const std::vector<std::byte> bytes = encode_fields(stored);
   return std::string(kFormatPrefix)
       .append(kFormatVersion)
@@ -83,7 +83,7 @@ InputDescription decode_input_description(std::string_view text) {
     BlockList& list = description.metadata.attachments[name];
     for (const std::vector<std::byte>& block : blocks) list.append_block(block);
   }
-  description.has_lengthened_steps = description.metadata.attachments.erase(kLengthenedStepsName) != 0;
+  description.has_default_steps = description.metadata.attachments.erase(kLengthenedStepsName) != 0;
   return description;
 }
 

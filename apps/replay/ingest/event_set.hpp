@@ -16,8 +16,8 @@ namespace rankscan::replay {
 struct InputDescription {
   EventSummary summary;
   InputMetadata metadata;
-  bool has_lengthened_steps =
-      false;  // No step count was given, and the book count made the steps longer than standard.
+  // No step count was given, and the counts of books and partitions led to another one than the standard.
+  bool has_default_steps = false;
 };
 
 [[nodiscard]] std::string encode_input_description(const InputDescription& description);

@@ -40,8 +40,8 @@ std::optional<IngestedInput> open_events(StageRunner& stages) {
 IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
                            const std::function<void(const TaskContext&, CellPacker&)>& pack_events) {
   const Partition partition = choose_partition(stages.get_options(), description.summary);
-  description.has_lengthened_steps =
-      !stages.get_options().choose_step_count && partition.step_count < get_standard_step_count(partition.event_count);
+  description.has_default_steps = !stages.get_options().has_given_step_count &&
+                                  partition.step_count != get_standard_step_count(partition.event_count);
   const auto write_task = [&](DataSetWriter& writer) {
     CellPacker packer(partition, writer);
     pack_events(writer.get_context(), packer);
@@ -190,10 +190,10 @@ IngestedInput ingest_events(Communicator& communicator,
 }
 
 IngestedInput describe_event_set(DataSet events) {
-  auto [summary, metadata, has_lengthened_steps] = decode_input_description(events.get_metadata());
+  auto [summary, metadata, has_default_steps] = decode_input_description(events.get_metadata());
   if (events.get_step_count() > kMaxStepCount) throw InputError("the step count of the events is out of range");
   metadata.annotation_hash = sum_annotation_hashes(events);
-  return {std::move(events), std::move(summary), std::move(metadata), has_lengthened_steps};
+  return {std::move(events), std::move(summary), std::move(metadata), has_default_steps};
 }
 
 }  // namespace rankscan::replay

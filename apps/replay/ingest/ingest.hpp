@@ -37,6 +37,7 @@ struct IngestOptions {
   bool resumes = false;
   // Called on one rank of each host, or on all. By default, the standard steps, or longer ones for many books.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
+  bool has_given_step_count = false;  // The user has named the result of choose_step_count.
   // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
   // reads no event, and its result becomes IngestedInput::is_accepted.
   std::function<bool(const IngestedInput&)> accept_input{};
@@ -49,7 +50,7 @@ struct IngestedInput {
   DataSet events;
   EventSummary summary;
   InputMetadata metadata;
-  bool has_lengthened_steps = false;  // As in InputDescription.
+  bool has_default_steps = false;  // As in InputDescription.
   bool is_accepted = false;
   // Removes the scratch directory while the job continues. The last copy of this object waits for it.
   std::shared_ptr<std::jthread> cleanup{};

@@ -55,9 +55,8 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
 // With a surcharge the result depends on the steps, so it must not depend on the partition count of a conversion.
 std::uint64_t InputStages::select_step_count(const IngestedInput& input) const {
   if (config_.step_count != 0) return config_.step_count;
-  return input.has_lengthened_steps && config_.surcharge.is_enabled()
-             ? get_standard_step_count(input.summary.event_count)
-             : input.events.get_step_count();
+  return input.has_default_steps && config_.surcharge.is_enabled() ? get_standard_step_count(input.summary.event_count)
+                                                                   : input.events.get_step_count();
 }
 
 void InputStages::remove_temporary_sets() const {
@@ -89,6 +88,7 @@ IngestedInput InputStages::ingest_files() {
   options.replaces_other_set = !has_unresumed_run;
   options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
   options.saves_checkpoints = !config_.output_directory.empty();
+  options.has_given_step_count = config_.has_given_step_count;
   options.choose_step_count = [&](std::uint64_t event_count, std::uint64_t book_count) {
     if (config_.step_count != 0) return config_.step_count;
     const std::string& opening_file = config_.input.opening_file;

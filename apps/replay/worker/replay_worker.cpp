@@ -75,7 +75,8 @@ class ReplayWorker {
     if (config_.input_form == InputForm::kDirect) open_input();
     const JobPlan plan = agree_on_plan(communicator_, config_, monitor_.get_progress());
     config_.input.fingerprint_alias = plan.fingerprint_alias;
-    if (config_.step_count == 0) config_.step_count = plan.step_count;
+    config_.has_given_step_count = config_.step_count != 0;
+    if (!config_.has_given_step_count) config_.step_count = plan.step_count;
     if (config_.input_form != InputForm::kDirect) prepare_event_set(plan);
     if (!rules_ || plan.fingerprint_alias != FingerprintAlias()) open_input();
     fit_job_to_input();

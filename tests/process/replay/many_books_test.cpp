@@ -1,6 +1,8 @@
 // With more than 256 books, the replay handles only those that a step touches.
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -37,6 +39,23 @@ TEST(ReplayManyBooks, ConvertLengthensTheStepsWithoutChangingTheFeesOfAPositionL
   const nlohmann::json single_step = run_replay("-n 2" + limit, {"--trades", declared});
   EXPECT_EQ(single_step["step_count"], 1);
   EXPECT_NE(single_step["digest"], expected["digest"]);
+}
+
+// The default of a replay without a limit depends on its rank count.
+TEST(ReplayManyBooks, TheEventsOfAnEarlierReplayGiveTheFeesOfTheirTradeFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  std::ofstream trades(path / "trades.csv");
+  trades << "symbol,side,quantity,price\n";
+  for (int row = 0; row < 30'000; ++row) trades << "ACME,buy," << row % 997 + 1 << ',' << row % 991 + 1 << '\n';
+  trades.close();
+  ASSERT_GT(run_replay("-n 2", {"--trades", path / "trades.csv", "--output", path / "default"})["step_count"], 1);
+  run_replay("-n 2 --steps 7", {"--trades", path / "trades.csv", "--output", path / "given"});
+
+  const std::string limit = "-n 2 --position-limit 300 --surcharge-bps 1.5";
+  EXPECT_EQ(run_replay(limit, {"--trades", path / "default/events"})["digest"],
+            run_replay(limit, {"--trades", path / "trades.csv"})["digest"]);
+  EXPECT_EQ(run_replay(limit, {"--trades", path / "given/events"})["step_count"], 7);
 }
 
 TEST(ReplayManyBooks, ResumeRecomputesLostOutput) {
