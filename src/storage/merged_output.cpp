@@ -64,6 +64,11 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
     // them.
     RunIdentity& compared = run->manifest.added_identity;
     if (compared.size() < manifest->identity.size()) compared = manifest->identity;
+    if (std::tie(manifest->metadata_version, manifest->metadata) >
+        std::tie(run->manifest.metadata_version, run->manifest.metadata)) {
+      run->manifest.metadata = std::move(manifest->metadata);
+      run->manifest.metadata_version = manifest->metadata_version;
+    }
     run->manifest.needs_commit_record = run->manifest.needs_commit_record && manifest->needs_commit_record;
     if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;
   }

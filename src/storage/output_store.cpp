@@ -129,8 +129,7 @@ StepRange OutputStore::open() {
   const std::uint32_t node_index = opened.layout.find_node(rank);
   is_directory_shared_ = nodes[node_index].is_shared;
   queue_.set_host_rank_count(opened.layout.count_ranks(node_index));
-  checkpointer_.begin_epoch(
-      nodes[opened.layout.get_first_node_of_directory(nodes[node_index].directory_index)].leader_rank == rank);
+  checkpointer_.begin_epoch(opened.layout.is_first_rank_of_directory(rank));
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const detail::HostDescription host = environment_.describe_host();
   const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run};

@@ -22,7 +22,6 @@ void RankFiles::open_files(const Manifest& run, const PartWriter::Settings& sett
   }
   // The directory may be a copy that nothing has synchronised.
   if (writes_checkpoints && !std::exchange(is_directory_flushed_, true) && !settings.is_new_run) {
-    upgrade_manifest(directory);
     flush_stored_files(directory, false);
     directory.sync_with_ancestors();
     retire_corrupt_checkpoints(directory, run.run_id, run.step_count);

@@ -69,6 +69,9 @@ struct DirectoryValidator::LeaderReport {
   RunStart run_start;               // Of the manifest, or else of the blocks.
   std::uint64_t checkpoint_step = 0;
   Version1Parts version_1_parts;
+  std::uint64_t metadata_version = 0;
+  std::uint32_t has_outdated_metadata = 0;
+  std::uint32_t is_before_version_4 = 0;
   // Flags, in fields that leave no padding.
   std::uint16_t has_run = 0;
   std::uint16_t is_resumed = 0;  // It may differ between hosts, so no collective call may depend on is_resumed_.
@@ -134,7 +137,22 @@ OpenedDirectories DirectoryValidator::open_directories(std::uint32_t copy_count)
       .version_1_parts = std::prev(std::ranges::upper_bound(reports, rank, {}, &LeaderReport::rank))->version_1_parts,
       .layout = find_layout(reports, copy_count)};
   is_directory_shared_ = result.layout.get_nodes()[result.layout.find_node(rank)].is_shared;
+  update_manifests(reports, result.layout);
   return result;
+}
+
+// Collective. It precedes every block of this job.
+void DirectoryValidator::update_manifests(const std::vector<LeaderReport>& reports, const StorageLayout& layout) const {
+  const std::uint64_t version = std::ranges::max(reports, {}, &LeaderReport::metadata_version).metadata_version +
+                                (std::ranges::any_of(reports, &LeaderReport::has_outdated_metadata) ? 1 : 0);
+  const auto needs_update = [&](const LeaderReport& report) {
+    return report.metadata_version < version || report.is_before_version_4 != 0;
+  };
+  if (std::ranges::none_of(reports, needs_update)) return;
+  io_.run_task([directory = directory_, manifest = manifest_, version,
+                is_writer = layout.is_first_rank_of_directory(io_.group.get_rank())] {
+    if (is_writer) update_manifest(*directory, manifest->metadata, version);
+  });
 }
 
 DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Directory& directory,
@@ -168,6 +186,9 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
     report.directory_key = manifest->directory_id | 1U;
     report.is_known_shared = directory.is_on_network_file_system() ? 1 : 0;
     report.run_start = manifest->get_start();
+    report.metadata_version = manifest->metadata_version;
+    report.has_outdated_metadata = has_outdated_metadata(*manifest, expected.metadata) ? 1 : 0;
+    report.is_before_version_4 = manifest->is_before_version_4 ? 1 : 0;
     report.version_1_parts = manifest->version_1_parts.value_or(Version1Parts());
   } catch (const std::system_error&) {
     throw;

@@ -62,6 +62,7 @@ class DirectoryValidator {
   void supersede_earlier_runs(Findings& findings) const;
   [[nodiscard]] bool can_join_other_job(const Findings& findings) const;
   void create_directories(const Findings& findings, bool is_first_only);
+  void update_manifests(const std::vector<LeaderReport>& reports, const StorageLayout& layout) const;
   [[nodiscard]] StorageLayout find_layout(const std::vector<LeaderReport>& reports, std::uint32_t copy_count) const;
 
   CollectiveIo io_;

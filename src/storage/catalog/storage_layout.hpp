@@ -35,6 +35,9 @@ class StorageLayout {
   [[nodiscard]] std::uint32_t get_first_node_of_directory(std::uint32_t index) const {
     return directory_nodes_.at(index).front();
   }
+  [[nodiscard]] bool is_first_rank_of_directory(std::uint32_t rank) const {
+    return nodes_[get_first_node_of_directory(nodes_[find_node(rank)].directory_index)].leader_rank == rank;
+  }
   [[nodiscard]] bool has_shared_directory() const noexcept;
   [[nodiscard]] std::uint32_t count_ranks(std::uint32_t node_index) const;
 

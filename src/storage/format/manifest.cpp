@@ -106,6 +106,7 @@ Manifest parse_fields(const Json& object) {
     manifest.identity.emplace_back(parameter.key(), parameter.value().get<std::string>());
   }
   for (const Json& id : object.at("launch_ids")) manifest.launch_ids.push_back(parse_id(id));
+  manifest.metadata_version = object.value("metadata_version", std::uint64_t{0});
   if (object.contains("metadata")) manifest.metadata = object["metadata"].dump();
   if (const auto parts = object.find("version_1_parts"); parts != object.end()) {
     manifest.version_1_parts = {parse_id(parts->at("identity_checksum")), parts->at("durable_step_count")};
@@ -278,6 +279,7 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
               {"identity", Json::object()}};
   for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;
   if (!manifest.metadata.empty()) object["metadata"] = Json::parse(manifest.metadata);
+  if (manifest.metadata_version != 0) object["metadata_version"] = manifest.metadata_version;
   if (const auto& parts = manifest.version_1_parts) {
     object["version_1_parts"] = {{"identity_checksum", format_id(parts->identity_checksum)},
                                  {"durable_step_count", parts->durable_step_count}};
@@ -326,10 +328,19 @@ void publish_manifest(const Directory& directory, Manifest manifest) {
   directory.publish_file(kManifestName, encode_manifest(manifest));
 }
 
-void upgrade_manifest(const Directory& directory) try {
-  const std::optional<Manifest> manifest = read_manifest(directory);
-  if (manifest && manifest->is_before_version_4)
-    directory.publish_file(kManifestName, encode_manifest(*manifest), ExistingFile::kReplace);
+bool has_outdated_metadata(const Manifest& stored, const std::string& metadata) {
+  return stored.needs_commit_record && !metadata.empty() && stored.metadata != metadata &&
+         stored.metadata != Json::parse(metadata).dump();
+}
+
+void update_manifest(const Directory& directory, const std::string& metadata, std::uint64_t metadata_version) try {
+  std::optional<Manifest> manifest = read_manifest(directory);
+  if (!manifest) return;
+  const bool is_outdated = has_outdated_metadata(*manifest, metadata);
+  if (!is_outdated && manifest->metadata_version >= metadata_version && !manifest->is_before_version_4) return;
+  if (is_outdated) manifest->metadata = metadata;
+  manifest->metadata_version = metadata_version;
+  directory.publish_file(kManifestName, encode_manifest(*manifest), ExistingFile::kReplace);
 } catch (const std::system_error& error) {
   // No block can be added to a read-only directory, in which a resume may still verify a finished run.
   if (!is_write_forbidden(error)) throw;

@@ -1,4 +1,4 @@
-// manifest.json, which describes an output directory and assigns it to one run. Its fields never change.
+// manifest.json, which describes an output directory and assigns it to one run. Only its metadata ever changes.
 #pragma once
 
 #include <cstdint>
@@ -46,6 +46,7 @@ struct Manifest {
   // False before version 4, and in a directory that was migrated: its last checkpoint alone may finish the run.
   bool needs_commit_record = false;
   std::string metadata;
+  std::uint64_t metadata_version = 0;  // It grows with each job that has other metadata. Readers use the greatest.
   // The launchers of the job that created the directory. Their restarted ranks continue the run without `resume`.
   std::vector<std::uint64_t> launch_ids;
   std::uint64_t directory_id = 0;    // Random. Hosts with different ids do not share the directory.
@@ -97,7 +98,11 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
 // Creates the directory and, unless it has one, its manifest, with a new directory_id.
 void publish_manifest(const Directory& directory, Manifest manifest);
-// Gives a manifest of release 0.3 or earlier version 4, which those releases refuse. They would misread today's blocks.
-void upgrade_manifest(const Directory& directory);
+// Whether a job with `metadata` replaces that of `stored`. The metadata of a run of release 0.3 or earlier stays,
+// because it describes that release's records.
+[[nodiscard]] bool has_outdated_metadata(const Manifest& stored, const std::string& metadata);
+// Writes the manifest again if its metadata is outdated or of an earlier version, or its format precedes version 4.
+// Releases up to 0.3 then refuse the directory, whose new blocks they would misread.
+void update_manifest(const Directory& directory, const std::string& metadata, std::uint64_t metadata_version);
 
 }  // namespace rankscan::storage

@@ -1,6 +1,7 @@
 // Which directories a job takes for those of its run, and for one and the same.
 #include <gmock/gmock.h>
 
+#include "storage/merged_output.hpp"
 #include "unit/storage/model_job.hpp"
 
 namespace rankscan::test {
@@ -192,6 +193,31 @@ TEST(DirectoryIdentity, DisksThatDoNotSeeEachOtherGetNoFilesOfTheSameName) {
   std::ranges::set_intersection(config.disks[0]->list_paths("/data/output/"),
                                 config.disks[1]->list_paths("/data/output/"), std::back_inserter(common_paths));
   EXPECT_THAT(common_paths, testing::ElementsAre("/data/output/manifest.json"));
+}
+
+// The second job corrects the metadata, with an empty disk in place of the first one.
+TEST(DirectoryIdentity, ReadersOfAnyDirectoriesGetTheMetadataOfTheLatestJob) {
+  ModelJobConfig config = make_local_config();
+  config.resume = true;
+  config.metadata = R"({"decimals":4})";
+  run_until_step(config, kModelStepCount);
+  Disks disks = config.disks;
+  disks.push_back(config.disks[0] = std::make_shared<ModelDisk>());
+  config.metadata = R"({ "decimals": 2 })";
+  run_until_step(config, kModelStepCount);
+  const auto files = disks[1]->read_files();
+  run_until_step(config, kModelStepCount);
+  EXPECT_EQ(disks[1]->read_files(), files);
+
+  for (const auto& first_disk : disks) {
+    for (const auto& second_disk : disks) {
+      if (first_disk == second_disk) continue;
+      ModelFileSystem first(first_disk);
+      ModelFileSystem second(second_disk);
+      const std::vector<storage::Directory> directories{{first, kModelDirectory}, {second, kModelDirectory}};
+      EXPECT_EQ(storage::read_saved_run(directories).value().manifest.metadata, R"({"decimals":2})");
+    }
+  }
 }
 
 }  // namespace

@@ -210,6 +210,7 @@ void ModelJob::start_process(std::uint32_t rank) {
       .resume = config.resume,
       .identity = config.has_identity ? RunIdentity{{"seed", std::to_string(config.seed)}} : RunIdentity(),
       .allows_other_rank_count = true,
+      .metadata = config.metadata,
       .checkpoint_interval = config.checkpoint_interval,
       .io_timeout = config.io_timeout,
       .added_identity = config.added_identity,

@@ -32,6 +32,7 @@ struct ModelJobConfig {
   std::set<int> input_hosts{};
   std::chrono::nanoseconds max_send_time = std::chrono::hours(1);
   std::vector<std::uint64_t> boot_hashes{};  // By host. Hosts with equal ones are launchers of one machine.
+  std::string metadata{};
 };
 
 // The output of all ranks in the steps before step_count.
