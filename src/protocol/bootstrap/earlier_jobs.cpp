@@ -12,7 +12,7 @@ bool can_block_job(const std::vector<Membership>& memberships, const std::set<st
 
 }  // namespace
 
-EarlierJobs::CheckResult EarlierJobs::examine_joins(const std::vector<const Join*>& joins, bool may_retire) {
+EarlierJobs::CheckResult EarlierJobs::examine_joins(const std::vector<const Join*>& joins, RetirementRule rule) {
   std::set<std::uint64_t> job_ids;
   bool is_forced = false;
   for (const Join* join : joins) {
@@ -28,13 +28,13 @@ EarlierJobs::CheckResult EarlierJobs::examine_joins(const std::vector<const Join
     if (is_forced || ended_job_ids_.contains(job_id)) {
       check_result.superseded_job_ids.push_back(job_id);
     } else {
-      examine_job(job_id, joins, may_retire, check_result);
+      examine_job(job_id, joins, rule, check_result);
     }
   }
   return check_result;
 }
 
-void EarlierJobs::examine_job(std::uint64_t job_id, const std::vector<const Join*>& joins, bool may_retire,
+void EarlierJobs::examine_job(std::uint64_t job_id, const std::vector<const Join*>& joins, RetirementRule rule,
                               CheckResult& check_result) {
   NewestState& newest = newest_states_[job_id];
   JobInquiry inquiry{job_id};
@@ -77,14 +77,21 @@ void EarlierJobs::examine_job(std::uint64_t job_id, const std::vector<const Join
     check_result.superseded_job_ids.push_back(job_id);
     return;
   }
-  const bool are_joined_sufficient = can_block_job(newest.memberships, joined_incarnations);
-  check_result.inquiries.push_back({job_id, are_joined_sufficient && may_retire ? generation : 0});
-  if (are_joined_sufficient) return;
+  std::vector<Peer> absent_voters;
   for (const Membership& membership : newest.memberships) {
-    for (const Peer& voter : membership.list_voters()) {
-      if (!joined_incarnations.contains(voter.incarnation)) check_result.missing_host_ids.push_back(voter.host_id);
-    }
+    std::ranges::copy_if(membership.list_voters(), std::back_inserter(absent_voters),
+                         [&](const Peer& voter) { return !joined_incarnations.contains(voter.incarnation); });
   }
+  if (!can_block_job(newest.memberships, joined_incarnations)) {
+    check_result.inquiries.push_back({job_id});
+    for (const Peer& voter : absent_voters) check_result.missing_host_ids.push_back(voter.host_id);
+    return;
+  }
+  std::erase_if(absent_voters, [](const Peer& voter) { return voter.is_missing(); });
+  const bool may_retire =
+      rule == RetirementRule::kAlways || (rule == RetirementRule::kIfAllVotersHaveJoined && absent_voters.empty());
+  check_result.inquiries.push_back({job_id, may_retire ? generation : 0});
+  std::ranges::copy(absent_voters, std::back_inserter(check_result.absent_voters));
 }
 
 }  // namespace rankscan::protocol

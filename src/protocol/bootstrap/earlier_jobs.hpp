@@ -17,11 +17,16 @@ class EarlierJobs {
   struct CheckResult {
     std::vector<JobInquiry> inquiries;  // One for each job that may still be running.
     std::vector<int> missing_host_ids;  // Voters of such jobs that have not joined with their state.
+    // Voters of jobs that the joined hosts could retire. If one still runs, it may have the job's progress.
+    std::vector<Peer> absent_voters;
     std::vector<std::uint64_t> superseded_job_ids;
   };
 
-  // `joins` has the latest of each host and spare. Retirement is irrevocable, so it is requested only if `may_retire`.
-  CheckResult examine_joins(const std::vector<const Join*>& joins, bool may_retire);
+  // Retirement is irrevocable, so it is requested only when a new job can start and the earlier one cannot continue.
+  enum class RetirementRule : std::uint8_t { kNever, kIfAllVotersHaveJoined, kAlways };
+
+  // `joins` has the latest of each host and spare.
+  CheckResult examine_joins(const std::vector<const Join*>& joins, RetirementRule rule);
 
  private:
   struct NewestState {
@@ -29,7 +34,7 @@ class EarlierJobs {
     std::vector<Membership> memberships;
   };
 
-  void examine_job(std::uint64_t job_id, const std::vector<const Join*>& joins, bool may_retire,
+  void examine_job(std::uint64_t job_id, const std::vector<const Join*>& joins, RetirementRule rule,
                    CheckResult& check_result);
 
   std::set<std::uint64_t> ended_job_ids_;               // A host reports one only while it is asked.

@@ -84,7 +84,7 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now, const std::vector
   update_progress(now, responses);
   is_started_by_vote_ = should_start_by_vote();
   const bool are_hosts_ready = is_complete(responses) && select_witnesses(witnesses);
-  if (are_hosts_ready) check_earlier_jobs();
+  if (are_hosts_ready) check_earlier_jobs(now);
   describe_earlier_jobs();
   if (are_hosts_ready && check_result_.inquiries.empty()) {
     if (!options_.costs && !calibrator_ && hosts_.size() > 1 && !summary_.termination) {
@@ -170,15 +170,26 @@ bool Rendezvous::select_witnesses(const std::vector<std::uint64_t>& witnesses) {
   return false;
 }
 
-void Rendezvous::check_earlier_jobs() {
+void Rendezvous::check_earlier_jobs(Nanoseconds now) {
   std::vector<const Join*> joins;
   joins.reserve(hosts_.size() + spares_.size());
   for (const auto& [host_id, host] : hosts_) joins.push_back(&host.join);
   for (const auto& [host_id, spare] : spares_) joins.push_back(&spare);
+  using Rule = EarlierJobs::RetirementRule;
+  const Rule rule = now < retirement_time_ ? Rule::kIfAllVotersHaveJoined : Rule::kAlways;
   EarlierJobs::CheckResult check_result =
-      earlier_jobs_.examine_joins(joins, summary_.have_all_responded || is_started_by_vote_);
+      earlier_jobs_.examine_joins(joins, summary_.have_all_responded || is_started_by_vote_ ? rule : Rule::kNever);
   should_notify_all_ |= !check_result.inquiries.empty() && check_result.inquiries != check_result_.inquiries;
   check_result_ = std::move(check_result);
+  query_absent_voters(now);
+}
+
+// One that answers makes this host join its job, through which the other hosts then join it too.
+void Rendezvous::query_absent_voters(Nanoseconds now) {
+  if (check_result_.absent_voters.empty() || now < next_query_time_ || now >= retirement_time_) return;
+  retirement_time_ = std::min(retirement_time_, now + options_.get_silence_timeout());
+  next_query_time_ = now + options_.get_poll_interval();
+  for (const Peer& voter : check_result_.absent_voters) outbox_.emplace_back(voter, Query{});
 }
 
 // It remains the cause after some ranks have timed out and withdrawn their offers.

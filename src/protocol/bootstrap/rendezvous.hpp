@@ -45,7 +45,8 @@ class Rendezvous {
   [[nodiscard]] JobIdentity make_job_identity() const;
   void update_progress(Nanoseconds now, const ResponseList& responses);
   [[nodiscard]] bool select_witnesses(const std::vector<std::uint64_t>& witnesses);
-  void check_earlier_jobs();
+  void check_earlier_jobs(Nanoseconds now);
+  void query_absent_voters(Nanoseconds now);
   void describe_earlier_jobs();
   void send_progress(const Join& join);
   [[nodiscard]] bool should_start_by_vote() const;
@@ -63,6 +64,8 @@ class Rendezvous {
   std::vector<int> witness_ids_;  // For the first membership.
   EarlierJobs earlier_jobs_;
   EarlierJobs::CheckResult check_result_;
+  Nanoseconds retirement_time_ = kNever;  // From then on, the absent voters of earlier jobs count as silent.
+  Nanoseconds next_query_time_ = 0;
   std::vector<int> unanswered_host_ids_;
   std::optional<Calibrator> calibrator_;
   ResponseSummary summary_;

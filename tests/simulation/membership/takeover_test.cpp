@@ -68,6 +68,33 @@ TEST(Takeover, AHostWithoutAVoteDoesNotJoinADeadJobThroughASpare) {
   EXPECT_TRUE(job.run_until_step());
 }
 
+// Only the spare's ranks still have the job's marks.
+TEST(Takeover, RebootedHostsRejoinTheJobOfASpareThatHasRanks) {
+  constexpr std::uint16_t kSparePort = 100;
+  for (const int host_count : {2, 3, 8}) {
+    SCOPED_TRACE(host_count);
+    SimulatedJob job(make_replay_settings(host_count), {});
+    job.start_host({kFirstSpareHostId, kSparePort});
+    start_job(job);
+    job.run_for(kSecondNs);
+    const std::uint64_t job_id = job.get_latest_membership()->job_id;
+    std::vector<std::shared_ptr<DurableState>> disks(host_count);
+    for (int host_id = 0; host_id < host_count; ++host_id)
+      disks[host_id] = job.get_hosts().at(SimulatedJob::get_port(host_id))->get_command().disk;
+    job.kill_host(SimulatedJob::get_port(1));
+    ASSERT_TRUE(job.run_until_step());
+    ASSERT_TRUE(job.get_latest_membership()->find_host(kFirstSpareHostId));
+    for (int host_id = 0; host_id < host_count; ++host_id) {
+      if (host_id != 1) job.kill_host(SimulatedJob::get_port(host_id));
+    }
+    for (int host_id = 0; host_id < host_count; ++host_id)
+      job.start_host({.host_id = host_id, .port = SimulatedJob::get_port(host_id), .disk = disks[host_id]});
+    ASSERT_TRUE(job.run_until_step());
+    EXPECT_EQ(job.get_latest_membership()->job_id, job_id);
+    expect_success(job);
+  }
+}
+
 // In this scenario, a host gets a stop request while the first membership is on its way to it.
 TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW(run_fault_scenario(2007983)); }
 
