@@ -239,6 +239,7 @@ std::optional<CellBlock> BlockLoader::load_from_any_host(std::uint64_t partition
           std::max(get_monotonic_time() - kMaxCatalogAgeNs, placement ? placement->creation_time : 0));
       if (pieces.read_locally(*catalog))
         return pieces.merge_pieces(fetch || get_monotonic_time() - start_time > kSlowLoadNs);
+      files_->report_faults(buffers.read_state);
       local_fault = buffers.read_state.fault.empty() ? catalog->get_fault() : buffers.read_state.fault;
     }
     if (!local_fault.empty()) files_->warn_of_fault(local_fault);

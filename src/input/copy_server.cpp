@@ -47,7 +47,7 @@ std::vector<std::byte> read_fragments(SetFiles& files, Bytes body) {
   for (; fragments.size() < kReadReplyBytes && header.range_count < ranges.size(); ++header.range_count) {
     catalog->read_pieces(std::span(ranges).subspan(header.range_count), state, append_pieces);
   }
-  if (!state.fault.empty()) files.warn_of_fault(state.fault);
+  files.report_faults(state);
   header.fault = state.fault.empty() ? catalog->get_fault() : state.fault;
   std::vector<std::byte> reply = encode_fields(header);
   reply.reserve(reply.size() + fragments.size() + 1);

@@ -3,8 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <numeric>
-
+#include "input/cell_verification.hpp"
 #include "input/host_network.hpp"
 #include "input/set_directory.hpp"
 #include "system/diagnostic.hpp"
@@ -14,28 +13,14 @@ namespace {
 
 // A longer removal continues in the background.
 constexpr std::chrono::milliseconds kRemovalWaitTime{200};
-// Copies that the job can do without leave room for its output.
-constexpr std::uint64_t kFreeSpaceDivisor = 4;
-
-void check_free_space(const storage::Directory& directory, const SetRecord& record,
-                      std::span<const ChunkRange> missing) {
-  std::map<std::uint64_t, std::uint64_t> piece_bytes;
-  for (const ChunkDescriptor& chunk : record.chunks) {
-    piece_bytes[chunk.id] = chunk.byte_count / chunk.partitions.get_length() + sizeof(PieceEntry);
-  }
-  std::uint64_t byte_count = 0;
-  for (const ChunkRange& range : missing) byte_count += piece_bytes[range.chunk_id] * range.partitions.get_length();
-  if (byte_count > std::filesystem::space(directory.get_path()).available / kFreeSpaceDivisor) {
-    throw std::runtime_error(fmt::format("their {} bytes exceed a quarter of the free space", byte_count));
-  }
-}
 
 }  // namespace
 
 DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network)
     : options_(std::move(options)),
       files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
-      remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())) {
+      remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())),
+      removed_sets_(network ? network->get_removed_sets() : std::make_shared<RemovedSets>()) {
   remote_->assign_set_id(options_.set_id);
 }
 
@@ -76,6 +61,22 @@ void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
   select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
+  removed_sets_->erase_set(files_->get_path(), origin_id_);
+  files_->set_damage_handler([weak_repair = std::weak_ptr(repair_), remote = remote_, record = record_,
+                              options = make_store_options({})](const std::shared_ptr<SetFiles>& files,
+                                                                const std::string& stem) {
+    const std::shared_ptr<const SetPlacement> placement = remote->get_placement();
+    const std::shared_ptr<DamageRepair> repair = weak_repair.lock();
+    // A tool that reads without a job changes nothing.
+    if (!placement || !repair || !mark_file_as_damaged({storage::get_kernel_file_system(), files->get_path()}, stem))
+      return;
+    const HostLayout& layout = *placement->layout;
+    if (layout.leaders.size() == 1) return;
+    CopyRestoration restoration{files,  remote, record, placement, placement->copies.at(layout.own_index).complete,
+                                options};
+    restoration.options.resources = layout.own_host.resources;
+    repair->start_restoration(std::move(restoration));
+  });
 }
 
 bool DataSetState::is_local(std::uint64_t partition) const {
@@ -98,7 +99,11 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
     if (record) {
       report.complete =
           list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));
+      report.damaged =
+          list_ranges(catalog->find_damaged_partitions(record->chunks, record->definition.partition_count));
     }
+    if (const std::optional<storage::FileStatus> status = directory.read_status(""))
+      report.directory_inode = status->inode;
     return report;
   });
 }
@@ -109,30 +114,16 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
   const std::uint64_t partition_count = record_->definition.partition_count;
   PartitionSet available;
   for (const HostCopies& host : placement->copies) available.insert(host.complete);
+  copy_count = std::min<std::size_t>(copy_count, layout.own_host.job_machine_count);
   const PartitionSet planned =
       plan_copies(layout, placement->copies, record_->definition.partition_count, copy_count, false)[layout.own_index];
   PartitionSet partitions = subtract_partitions(planned, placement->copies[layout.own_index].complete);
   partitions = subtract_partitions(partitions, available.get_complement(partition_count));
+  partitions.insert(placement->copies[layout.own_index].damaged);
   if (partitions.get_ranges().empty()) return {};
   const detail::HostResources& resources = layout.own_host.resources;
   return get_worker(resources).submit_job(
-      [files = files_, remote = remote_, record = record_, placement, partitions,
-       options = make_store_options(resources)](const storage::Directory& directory) {
-        try {
-          std::vector<ChunkRange> missing = files->get_catalog()->list_missing_pieces(record->chunks, partitions);
-          options.must_synchronise ? publish_set_record(directory, *record) : directory.create();
-          check_free_space(directory, *record, missing);
-          FragmentStore store(options);
-          missing = copy_pieces(*remote, placement, store, std::move(missing), false);
-          store.flush();
-          files->reload_catalog(directory);
-          return missing.empty();
-        } catch (const std::exception& error) {
-          print_diagnostic(
-              fmt::format("warning: cannot replace lost copies in {}: {}", directory.get_path(), error.what()));
-          return false;
-        }
-      });
+      CopyRestoration{files_, remote_, record_, placement, partitions, make_store_options(resources)});
 }
 
 void DataSetState::remove(bool removes_directory) {
@@ -142,7 +133,11 @@ void DataSetState::remove(bool removes_directory) {
   files_->close_store();
   // A restarted rank has no placement. It may have been the leader.
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
-  if (placement && !placement->layout->is_leader) return files_->clear_catalog();
+  const bool is_remembered = record_ && options_.is_durable;
+  if (placement && !placement->layout->is_leader) {
+    if (is_remembered) removed_sets_->add_set(files_->get_path(), origin_id_, {});
+    return files_->clear_catalog();
+  }
   std::vector<std::uint64_t> origin_ids = record_ ? record_->replaced_origin_ids : std::vector<std::uint64_t>();
   origin_ids.push_back(origin_id_);
   const auto remove_files = [files = files_, paths = options_.directories, origin_ids, removes_directory,
@@ -158,32 +153,13 @@ void DataSetState::remove(bool removes_directory) {
     }
     files->clear_catalog();
   };
-  const std::future<void> removal = get_worker({}).submit_job(remove_files);
+  const std::shared_future<void> removal = get_worker({}).submit_job(remove_files);
+  if (is_remembered) removed_sets_->add_set(files_->get_path(), origin_id_, removal);
   if (placement && placement->layout->rank_count > 1) {
     removal.wait_for(kRemovalWaitTime);
   } else {
     removal.wait_for(options_.io_timeout);
   }
-}
-
-std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
-                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited) {
-  const std::stop_token& stop_token = placement->replacement_token;
-  const auto store_fragment = [&](const FragmentView& fragment) { store.append_fragments(fragment.bytes, stop_token); };
-  PieceFetch fetch(remote, placement);
-  BlockedTransfer blocked(remote.get_client());
-  while (!fetch.ask_hosts(missing, false, store_fragment, stop_token) && !stop_token.stop_requested()) {
-    if (!is_awaited) {
-      blocked.wait({}, kNever, stop_token);
-      continue;
-    }
-    const HostLayout& layout = *placement->layout;
-    blocked.wait(
-        fmt::format("host {} cannot fetch its copy of partition {}{}", layout.leaders[layout.own_index].host_id,
-                    missing.front().partitions.begin, fetch.describe_errors()),
-        layout.own_host.resources.recover_timeout_ns, stop_token);
-  }
-  return missing;
 }
 
 }  // namespace rankscan::input

@@ -6,8 +6,10 @@
 #include <memory>
 #include <optional>
 
+#include "input/copy_restoration.hpp"
 #include "input/leader_run.hpp"
 #include "input/remote_copies.hpp"
+#include "input/removed_sets.hpp"
 #include "input/set_files.hpp"
 #include "input/set_record.hpp"
 
@@ -32,12 +34,16 @@ struct CopyReport {
   std::vector<PartitionRange> held{};
   std::vector<PartitionRange> complete{};
   std::uint64_t recomputable_partition_count = 0;  // 0 unless the set is recomputable.
+  std::vector<PartitionRange> damaged{};
+  std::uint64_t directory_inode = 0;
 
   [[nodiscard]] HostCopies get_copies() const {
-    return {server, make_partition_set(held), make_partition_set(complete)};
+    return {server, make_partition_set(held), make_partition_set(complete), make_partition_set(damaged),
+            directory_inode};
   }
   static auto get_fields(auto& self) {
-    return std::tie(self.set_id, self.server, self.held, self.complete, self.recomputable_partition_count);
+    return std::tie(self.set_id, self.server, self.held, self.complete, self.recomputable_partition_count, self.damaged,
+                    self.directory_inode);
   }
 };
 
@@ -90,6 +96,8 @@ class DataSetState {
   std::shared_ptr<CopyServer> server_;
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
+  std::shared_ptr<RemovedSets> removed_sets_;
+  std::shared_ptr<DamageRepair> repair_ = std::make_shared<DamageRepair>();
   std::uint64_t origin_id_ = 0;
   std::shared_ptr<SetClaim> claim_;
   std::shared_ptr<const SetRecord> record_;
@@ -102,10 +110,5 @@ class DataSetState {
   mutable std::weak_ptr<const FragmentCatalog> local_catalog_;
   mutable PartitionSet local_partitions_;
 };
-
-// Stores the `missing` pieces that other hosts have, and returns the rest. It waits for hosts that do not answer, until
-// the placement is outdated. With `is_awaited` the job shows that wait, which then ends with the recover timeout.
-std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
-                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
 
 }  // namespace rankscan::input

@@ -8,6 +8,12 @@
 
 namespace rankscan::input {
 
+PartitionSet list_partitions(std::span<const ChunkRange> ranges) {
+  PartitionSet partitions;
+  for (const ChunkRange& range : ranges) partitions.insert(range.partitions);
+  return partitions;
+}
+
 bool FragmentHeader::is_valid() const noexcept {
   return !range.partitions.is_empty() && range.partitions.end <= kMaxDataSetPartitionCount &&
          byte_count <= kMaxChunkBytes;

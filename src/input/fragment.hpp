@@ -45,6 +45,8 @@ struct ChunkRange {
   PartitionRange partitions;
 };
 
+[[nodiscard]] PartitionSet list_partitions(std::span<const ChunkRange> ranges);
+
 // A PieceEntry for each partition follows it, and then the pieces.
 struct FragmentHeader {
   ChunkRange range;

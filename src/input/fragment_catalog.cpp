@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 #include <system_error>
 
 #include "system/clock.hpp"
@@ -17,6 +16,8 @@ constexpr std::uint64_t kDeviceReadBytes = 256 << 10U;
 constexpr std::size_t kFragmentsPerBucket = 2;
 constexpr std::size_t kMaxStartedCount = 32;
 constexpr Nanoseconds kSlowReadNs = 50'000;  // The page cache supplies a typical piece in far less.
+
+}  // namespace
 
 std::vector<std::string> list_stems(std::span<const std::string> names, const FileSelection& selection) {
   std::set<std::optional<std::uint64_t>> uncommitted_origin_ids;
@@ -36,14 +37,16 @@ std::vector<std::string> list_stems(std::span<const std::string> names, const Fi
   return stems;
 }
 
-}  // namespace
-
-FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection) {
+FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection,
+                                 bool verifies_marked_files) {
   for (const storage::Directory& directory : directories) {
     directories_.emplace_back(storage::get_kernel_file_system(), directory.get_path());
-    for (const std::string& stem : list_stems(directory.list_files(), selection)) {
+    const std::vector<std::string> names = directory.list_files();
+    for (const std::string& stem : list_stems(names, selection)) {
       try {
-        add_file(directory, stem);
+        const bool is_verified =
+            verifies_marked_files && std::ranges::count(names, stem + std::string(kDamageMarkerSuffix)) != 0;
+        add_file(directory, stem, is_verified);
       } catch (const std::system_error& error) {
         fault_ = error.what();
       }
@@ -62,14 +65,15 @@ void FragmentCatalog::build_hash_table() {
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
 }
 
-void FragmentCatalog::add_file(const storage::Directory& directory, const std::string& stem) {
+void FragmentCatalog::add_file(const storage::Directory& directory, const std::string& stem, bool is_verified) {
   const std::string name = stem + std::string(kCellFileSuffix);
   const std::optional<std::vector<std::byte>> index = directory.read_file(stem + std::string(kIndexFileSuffix));
   // A network file system revalidates a file's size when it is opened.
   const bool is_present = directory.open_file(name).has_value();
   const std::uint64_t byte_count = directory.read_status(name).value_or(storage::FileStatus()).byte_count;
   if (!index) return;
-  files_.push_back({directories_.size() - 1, name});
+  files_.push_back(
+      {directories_.size() - 1, stem, is_verified ? find_damaged_pieces(directory, stem) : DamagedPieces()});
   if (fragments_.empty()) fragments_.reserve(index->size() / sizeof(IndexEntry));
   decode_index(*index, [&](const IndexEntry& entry) {
     if (entry.offset > byte_count || entry.header.count_encoded_bytes() > byte_count - entry.offset) {
@@ -96,10 +100,23 @@ std::span<const FragmentCatalog::Fragment> FragmentCatalog::find_fragments(std::
 
 std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
                                                              const PartitionSet& partitions) const {
+  return list_missing_pieces(chunks, partitions, false);
+}
+
+std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
+                                                             const PartitionSet& partitions,
+                                                             bool counts_damaged_pieces) const {
   std::vector<ChunkRange> missing;
   for (const ChunkDescriptor& chunk : chunks) {
     PartitionSet listed;
-    for (const Fragment& fragment : find_fragments(chunk.id)) listed.insert(fragment.get_partitions());
+    for (const Fragment& fragment : find_fragments(chunk.id)) {
+      const DamagedPieces& damaged = files_[fragment.file_index].damaged_pieces;
+      if (const auto entry = damaged.find(fragment.offset); entry != damaged.end() && !counts_damaged_pieces) {
+        visit_difference(fragment.get_partitions(), entry->second, [&](PartitionRange part) { listed.insert(part); });
+      } else {
+        listed.insert(fragment.get_partitions());
+      }
+    }
     visit_intersection(chunk.partitions, partitions, [&](PartitionRange range) {
       visit_difference(range, listed, [&](PartitionRange part) { missing.push_back({chunk.id, part}); });
     });
@@ -109,11 +126,15 @@ std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const Chu
 
 PartitionSet FragmentCatalog::find_complete_partitions(std::span<const ChunkDescriptor> chunks,
                                                        std::uint64_t partition_count) const {
-  PartitionSet incomplete;
-  for (const ChunkRange& range : list_missing_pieces(chunks, PartitionSet().get_complement(partition_count))) {
-    incomplete.insert(range.partitions);
-  }
-  return incomplete.get_complement(partition_count);
+  return list_partitions(list_missing_pieces(chunks, PartitionSet().get_complement(partition_count)))
+      .get_complement(partition_count);
+}
+
+PartitionSet FragmentCatalog::find_damaged_partitions(std::span<const ChunkDescriptor> chunks,
+                                                      std::uint64_t partition_count) const {
+  if (std::ranges::all_of(files_, [](const CellFile& file) { return file.damaged_pieces.empty(); })) return {};
+  const PartitionSet incomplete = find_complete_partitions(chunks, partition_count).get_complement(partition_count);
+  return subtract_partitions(incomplete, list_partitions(list_missing_pieces(chunks, incomplete, true)));
 }
 
 std::shared_ptr<const storage::DirectoryFile> FragmentCatalog::open_file(std::size_t file_index) const {
@@ -121,10 +142,10 @@ std::shared_ptr<const storage::DirectoryFile> FragmentCatalog::open_file(std::si
   if (const auto entry = open_files_.find(file_index); entry != open_files_.end()) return entry->second;
   lock.unlock();
   const storage::Directory& directory = directories_[files_[file_index].directory_index];
-  std::optional<storage::DirectoryFile> file = directory.open_file(files_[file_index].name);
+  const std::string name = files_[file_index].stem + std::string(kCellFileSuffix);
+  std::optional<storage::DirectoryFile> file = directory.open_file(name);
   if (!file) {
-    throw std::system_error(ENOENT, std::generic_category(),
-                            "cannot open " + directory.get_path(files_[file_index].name));
+    throw std::system_error(ENOENT, std::generic_category(), "cannot open " + directory.get_path(name));
   }
   auto shared_file = std::make_shared<const storage::DirectoryFile>(std::move(*file));
   lock.lock();
@@ -164,6 +185,7 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
       continue;
     }
     if (state.fault.empty()) state.fault = file->get_path() + " is damaged";
+    state.damaged_stems.insert(files_[fragment.file_index].stem);
     visit_run(partition);
   }
   visit_run(partitions.end);
@@ -226,6 +248,7 @@ void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadS
                        [&](PartitionRange part) { read_fragment(fragment, part, state, std::cref(visit_new_pieces)); });
     } catch (const std::system_error& error) {
       if (state.fault.empty()) state.fault = error.what();
+      if (storage::is_file_damaged(error)) state.damaged_stems.insert(files_[fragment.file_index].stem);
     }
   }
   if (state.started_count > 0) --state.started_count;

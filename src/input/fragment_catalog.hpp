@@ -5,9 +5,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "input/cell_verification.hpp"
 #include "input/fragment_index.hpp"
 #include "input/set_file_name.hpp"
 #include "storage/io/directory.hpp"
@@ -21,6 +23,7 @@ struct PieceReadState {
   std::vector<Piece> pieces;
   std::size_t started_count = 0;  // Of the next ranges, which the device has been asked for.
   std::string fault;              // It names the file.
+  std::set<std::string> damaged_stems;
 };
 
 // The files that count as a set's. A chunk's id proves its content, so the committed files of other origins with its
@@ -31,13 +34,18 @@ struct FileSelection {
   bool is_exclusive = false;  // The set must be complete without the files of other origins.
 };
 
+// Of the cell files among `names` that have an index.
+[[nodiscard]] std::vector<std::string> list_stems(std::span<const std::string> names, const FileSelection& selection);
+
 // Thread-safe.
 class FragmentCatalog {
  public:
   using PieceVisitor = std::function<void(const ChunkRange& range, std::span<const Piece> pieces)>;
 
   // A file that is unreadable or truncated counts as far as it can. Throws std::system_error for a directory's fault.
-  FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection);
+  // With `verifies_marked_files`, the damaged pieces of those files do not count as listed.
+  FragmentCatalog(std::span<const storage::Directory> directories, const FileSelection& selection,
+                  bool verifies_marked_files);
 
   // The partitions of which any piece is listed.
   [[nodiscard]] const PartitionSet& get_held_partitions() const noexcept { return held_partitions_; }
@@ -46,6 +54,9 @@ class FragmentCatalog {
                                                             const PartitionSet& partitions) const;
   [[nodiscard]] PartitionSet find_complete_partitions(std::span<const ChunkDescriptor> chunks,
                                                       std::uint64_t partition_count) const;
+  // Those that are incomplete only because of damaged pieces.
+  [[nodiscard]] PartitionSet find_damaged_partitions(std::span<const ChunkDescriptor> chunks,
+                                                     std::uint64_t partition_count) const;
   // Empty, or names a file that lacks what its index lists.
   [[nodiscard]] const std::string& get_fault() const noexcept { return fault_; }
 
@@ -58,7 +69,8 @@ class FragmentCatalog {
  private:
   struct CellFile {
     std::size_t directory_index = 0;
-    std::string name;
+    std::string stem;
+    DamagedPieces damaged_pieces{};
   };
   // A compact IndexEntry, since every rank has all of its host's.
   struct Fragment {
@@ -80,8 +92,11 @@ class FragmentCatalog {
   };
 
   void append_extents(const ChunkRange& range, std::uint64_t alignment_bytes, std::vector<Extent>& extents) const;
-  void add_file(const storage::Directory& directory, const std::string& stem);
+  void add_file(const storage::Directory& directory, const std::string& stem, bool is_verified);
   void build_hash_table();
+  [[nodiscard]] std::vector<ChunkRange> list_missing_pieces(std::span<const ChunkDescriptor> chunks,
+                                                            const PartitionSet& partitions,
+                                                            bool counts_damaged_pieces) const;
   [[nodiscard]] std::size_t find_bucket(std::uint64_t chunk_id) const noexcept {
     return (chunk_id >> 32U) * (bucket_offsets_.size() - 1) >> 32U;
   }

@@ -1,9 +1,8 @@
 #include "input/fragment_index.hpp"
 
-#include <fstream>
-
 #include "base/field_codec.hpp"
 #include "storage/format/checksum.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -17,16 +16,12 @@ struct BatchHeader {
   std::uint64_t checksum = 0;  // Seeded with boot_hash.
 };
 
+}  // namespace
+
 std::uint64_t get_boot_hash() {
-  static const std::uint64_t hash = [] {
-    std::string boot_id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    return storage::hash_text(boot_id);
-  }();
+  static const std::uint64_t hash = storage::hash_text(get_boot_id());
   return hash;
 }
-
-}  // namespace
 
 std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised) {
   const Bytes body = std::as_bytes(entries);

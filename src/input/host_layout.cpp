@@ -1,6 +1,8 @@
 #include "input/host_layout.hpp"
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <numeric>
 
 #include "base/copy_placement.hpp"
@@ -43,6 +45,27 @@ std::vector<std::uint64_t> list_boundaries(std::span<const HostCopies> copies) {
   return boundaries;
 }
 
+// Lists of a key for each host, from the strictest on. Two copies should be on hosts with different keys.
+std::vector<std::vector<std::size_t>> list_failure_domains(const HostLayout& layout,
+                                                           std::span<const HostCopies> copies) {
+  std::map<std::uint64_t, std::size_t> machines;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::size_t> directories;
+  std::vector<std::vector<std::size_t>> domains(3);
+  for (std::size_t host = 0; host < copies.size(); ++host) {
+    const std::uint64_t boot_hash = layout.leaders[host].boot_hash;
+    const std::uint64_t inode = copies[host].directory_inode;
+    domains[0].push_back(boot_hash == 0 ? host : machines.try_emplace(boot_hash, host).first->second);
+    domains[1].push_back(
+        boot_hash == 0 || inode == 0 ? host : directories.try_emplace({boot_hash, inode}, host).first->second);
+    domains[2].push_back(host);
+  }
+  domains.erase(std::unique(domains.begin(), domains.end()), domains.end());
+  domains.erase(
+      std::remove_if(domains.begin(), domains.end() - 1, [](const auto& keys) { return std::ranges::max(keys) == 0; }),
+      domains.end() - 1);
+  return domains;
+}
+
 }  // namespace
 
 std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std::uint64_t partition_count) {
@@ -67,10 +90,13 @@ std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const 
   const std::vector<std::uint64_t> boundaries = list_boundaries(copies);
   std::vector<PartitionSet> plan(host_count);
   std::vector<int> chosen;
-  const auto choose_hosts = [&](std::span<const int> hosts) {
+  const std::vector<std::vector<std::size_t>> domains = list_failure_domains(layout, copies);
+  const auto choose_hosts = [&](std::span<const int> hosts, std::span<const std::size_t> keys) {
     for (const int host : hosts) {
       const bool is_leaving = layout.leaders[host].is_draining && draining_count < host_count;
-      if (chosen.size() < copy_count && !is_leaving && std::ranges::count(chosen, host) == 0) chosen.push_back(host);
+      const auto has_same_key = [&](int other) { return keys[other] == keys[host]; };
+      if (chosen.size() < copy_count && !is_leaving && std::ranges::none_of(chosen, has_same_key))
+        chosen.push_back(host);
     }
   };
   for (int home = 0; home < host_count; ++home) {
@@ -82,11 +108,16 @@ std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const 
         const PartitionRange part =
             range.intersect({0, std::min(backup_end, *std::ranges::upper_bound(boundaries, range.begin))});
         chosen.clear();
-        if (needs_running_host || copies[home].complete.contains(part)) choose_hosts({&home, 1});
-        choose_hosts(list_hosts(copies, &HostCopies::complete, part));
-        choose_hosts({&home, 1});
-        if (chosen.size() < copy_count) choose_hosts(list_hosts(copies, &HostCopies::held, part));
-        choose_hosts(list_copy_hosts(host_count, home, local_count, local_index, candidate_count));
+        for (const std::vector<std::size_t>& keys : domains) {
+          if (needs_running_host || copies[home].complete.contains(part)) choose_hosts({&home, 1}, keys);
+          choose_hosts(list_hosts(copies, &HostCopies::complete, part), keys);
+          choose_hosts({&home, 1}, keys);
+          if (chosen.size() < copy_count) choose_hosts(list_hosts(copies, &HostCopies::held, part), keys);
+          choose_hosts(list_copy_hosts(host_count, home, local_count, local_index, candidate_count), keys);
+          for (int distance = 1; distance < host_count && chosen.size() < copy_count; ++distance) {
+            choose_hosts(std::array{(home + distance) % host_count}, keys);
+          }
+        }
         for (const int host : chosen) plan[host].insert(part);
         range.begin = part.end;
         local_index += static_cast<int>(part.get_length());

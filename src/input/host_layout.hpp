@@ -28,6 +28,7 @@ struct HostLeader {
   int host_id = 0;  // As in messages.
   bool is_draining = false;
   ServerAddress server{};
+  std::uint64_t boot_hash = 0;  // Equal for the launchers of one machine.
 };
 
 struct RankRun {
@@ -56,8 +57,10 @@ struct HostLayout {
 
 struct HostCopies {
   ServerAddress server{};
-  PartitionSet held{};      // The partitions of which the host has any piece.
-  PartitionSet complete{};  // Those of which it has all.
+  PartitionSet held{};                // The partitions of which the host has any piece.
+  PartitionSet complete{};            // Those of which it has all.
+  PartitionSet damaged{};             // Those that only its damaged pieces would complete.
+  std::uint64_t directory_inode = 0;  // 0 if the directory is absent.
 };
 
 struct SetPlacement {
@@ -75,6 +78,7 @@ struct SetPlacement {
 // Returns for each host the partitions that it should store: each partition is on `copy_count` hosts that are not
 // draining, or on all of those. Existing copies stay where they are. Further ones go to the host that runs the
 // partition, and then to those that would take it over. With `needs_running_host`, that host has one in any case.
+// Two hosts of one machine are chosen only if the machines are too few, and two with one directory last.
 [[nodiscard]] std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
                                                     std::uint64_t partition_count, std::size_t copy_count,
                                                     bool needs_running_host);

@@ -21,6 +21,7 @@ using LeaderFunction = std::function<std::vector<std::byte>(const LeaderContext&
 class HostNetwork {
  public:
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
+  [[nodiscard]] const std::shared_ptr<RemovedSets>& get_removed_sets() const noexcept { return removed_sets_; }
   // True on a rank that has lost no election yet, and so may be a leader.
   [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
@@ -71,6 +72,7 @@ class HostNetwork {
   void replace_draining_copies(const LeaderContext& context);
 
   std::uint64_t process_id_ = generate_random_id();
+  std::shared_ptr<RemovedSets> removed_sets_ = std::make_shared<RemovedSets>();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.

@@ -5,6 +5,7 @@
 #include "base/field_codec.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
+#include "input/fragment_index.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -20,10 +21,11 @@ struct Candidate {
   bool is_draining = false;
   bool has_sets = false;
   std::optional<ServerAddress> server{};
+  std::uint64_t boot_hash = get_boot_hash();
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_index, self.priority, self.process_id, self.rank, self.host_id, self.is_draining,
-                    self.has_sets, self.server);
+                    self.has_sets, self.server, self.boot_hash);
   }
 };
 
@@ -80,8 +82,12 @@ Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::func
   for (const Candidate& candidate : candidates) {
     const int order = candidate_counts.at(candidate.host_index)++;
     if (order == 0) {
-      layout.leaders[candidate.host_index] = {candidate.process_id, candidate.rank, candidate.host_id,
-                                              candidate.is_draining, candidate.server.value_or(ServerAddress())};
+      layout.leaders[candidate.host_index] = {candidate.process_id,
+                                              candidate.rank,
+                                              candidate.host_id,
+                                              candidate.is_draining,
+                                              candidate.server.value_or(ServerAddress()),
+                                              candidate.boot_hash};
     }
     if (candidate.rank != communicator.rank()) continue;
     layout.is_leader = order == 0;

@@ -15,12 +15,6 @@ namespace {
 constexpr Nanoseconds kMaxIdleTimeoutNs = 16'000'000'000;
 constexpr std::size_t kMaxDescribedErrorCount = 3;
 
-PartitionSet list_partitions(std::span<const ChunkRange> ranges) {
-  PartitionSet partitions;
-  for (const ChunkRange& range : ranges) partitions.insert(range.partitions);
-  return partitions;
-}
-
 bool have_common_partition(const PartitionSet& first, const PartitionSet& second) {
   return std::ranges::any_of(first.get_ranges(), [&](PartitionRange range) { return second.count_steps(range) > 0; });
 }

@@ -18,19 +18,20 @@ void SetFiles::select_files(std::uint64_t origin_id, bool is_exclusive) {
   selection_.is_exclusive = is_exclusive;
 }
 
-std::shared_ptr<const FragmentCatalog> SetFiles::load_catalog(std::span<const storage::Directory> directories) {
+std::shared_ptr<const FragmentCatalog> SetFiles::load_catalog(std::span<const storage::Directory> directories,
+                                                              bool verifies_marked_files) {
   const Nanoseconds start_time = get_monotonic_time();
   std::unique_lock lock(mutex_);
   const FileSelection selection = selection_;
   lock.unlock();
-  auto catalog = std::make_shared<const FragmentCatalog>(directories, selection);
+  auto catalog = std::make_shared<const FragmentCatalog>(directories, selection, verifies_marked_files);
   if (!catalog->get_fault().empty()) warn_of_fault(catalog->get_fault());
   lock.lock();
   if (start_time >= catalog_time_) {
-    catalog_ = std::move(catalog);
+    catalog_ = catalog;
     catalog_time_ = start_time;
   }
-  return catalog_;
+  return verifies_marked_files ? catalog : catalog_;
 }
 
 std::shared_ptr<const FragmentCatalog> SetFiles::get_catalog(Nanoseconds min_time) {
@@ -45,7 +46,50 @@ std::shared_ptr<const FragmentCatalog> SetFiles::get_catalog(Nanoseconds min_tim
 
 std::shared_ptr<const FragmentCatalog> SetFiles::reload_catalog(const storage::Directory& directory) {
   if (const std::shared_ptr<FragmentStore> store = find_store()) store->flush();
-  return load_catalog({&directory, 1});
+  return load_catalog({&directory, 1}, true);
+}
+
+bool SetFiles::verify_files(const storage::Directory& directory,
+                            const std::function<bool(const std::string& stem)>& is_selected) {
+  std::unique_lock lock(mutex_);
+  const FileSelection selection = selection_;
+  std::map<std::string, std::uint64_t> verified_bytes = verified_index_bytes_;
+  lock.unlock();
+  bool is_intact = true;
+  for (const std::string& stem : list_stems(directory.list_files(), selection)) {
+    const auto index = is_selected(stem) ? directory.read_status(stem + std::string(kIndexFileSuffix)) : std::nullopt;
+    if (!index || std::exchange(verified_bytes[stem], index->byte_count) == index->byte_count) continue;
+    // The pieces' checksums show whether a failed write-back has lost anything.
+    const std::string name = stem + std::string(kCellFileSuffix);
+    directory.flush_file(name);
+    if (find_damaged_pieces(directory, stem).empty()) continue;
+    warn_of_fault(directory.get_path(name) + " is damaged");
+    mark_file_as_damaged(directory, stem);
+    is_intact = false;
+  }
+  lock.lock();
+  verified_index_bytes_ = std::move(verified_bytes);
+  return is_intact;
+}
+
+void SetFiles::set_damage_handler(DamageHandler handler) {
+  const std::scoped_lock lock(mutex_);
+  damage_handler_ = std::move(handler);
+}
+
+void SetFiles::report_faults(const PieceReadState& state) {
+  if (!state.fault.empty()) warn_of_fault(state.fault);
+  for (const std::string& stem : state.damaged_stems) {
+    std::unique_lock lock(mutex_);
+    if (!damage_handler_ || !reported_stems_.insert(stem).second) continue;
+    const DamageHandler handler = damage_handler_;
+    lock.unlock();
+    try {
+      handler(shared_from_this(), stem);
+    } catch (const std::system_error& error) {
+      print_diagnostic(fmt::format("warning: {}", error.what()));
+    }
+  }
 }
 
 std::shared_ptr<FragmentStore> SetFiles::open_store(const StoreOptions& options) {

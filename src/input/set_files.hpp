@@ -12,8 +12,10 @@
 namespace rankscan::input {
 
 // Thread-safe. No method holds a lock during a file operation.
-class SetFiles {
+class SetFiles : public std::enable_shared_from_this<SetFiles> {
  public:
+  using DamageHandler = std::function<void(const std::shared_ptr<SetFiles>& files, const std::string& stem)>;
+
   // Only a set that is opened without a job has several directories.
   SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key);
 
@@ -24,7 +26,16 @@ class SetFiles {
   // Reads the index files if the latest catalog is older than `min_time`. An unreadable directory has no fragments.
   [[nodiscard]] std::shared_ptr<const FragmentCatalog> get_catalog(Nanoseconds min_time = 0);
   // Flushes the store, and reads the index files through `directory`, which has the caller's watchdog.
+  // It verifies the files that are marked as damaged.
   std::shared_ptr<const FragmentCatalog> reload_catalog(const storage::Directory& directory);
+
+  // Reads the cell files that `is_selected` accepts from the device, unless an earlier call has read all of a file, and
+  // marks the damaged ones. Returns false if there are any.
+  bool verify_files(const storage::Directory& directory,
+                    const std::function<bool(const std::string& stem)>& is_selected);
+  void set_damage_handler(DamageHandler handler);
+  // Warns of the fault of `state`, and passes each of its damaged files to the handler, once in this process.
+  void report_faults(const PieceReadState& state);
 
   // Keeps an open store.
   std::shared_ptr<FragmentStore> open_store(const StoreOptions& options);
@@ -36,7 +47,8 @@ class SetFiles {
   void warn_of_fault(const std::string& fault);
 
  private:
-  std::shared_ptr<const FragmentCatalog> load_catalog(std::span<const storage::Directory> directories);
+  std::shared_ptr<const FragmentCatalog> load_catalog(std::span<const storage::Directory> directories,
+                                                      bool verifies_marked_files = false);
 
   std::vector<storage::Directory> directories_;
   mutable std::mutex mutex_;
@@ -44,6 +56,9 @@ class SetFiles {
   std::shared_ptr<const FragmentCatalog> catalog_;
   Nanoseconds catalog_time_ = -1;  // At which its first file was read.
   std::shared_ptr<FragmentStore> store_;
+  DamageHandler damage_handler_;
+  std::set<std::string> reported_stems_;
+  std::map<std::string, std::uint64_t> verified_index_bytes_;  // By stem.
   bool has_warned_ = false;
 };
 

@@ -58,7 +58,7 @@ class SetOpener {
     RunIdentity identity = summary.list_settings();
     identity.resize(summary.identity_count);
     return (!options_.identity || input::describe_difference(identity, *options_.identity).empty()) &&
-           !is_replaced(summary, summaries);
+           !is_obsolete(summary, summaries);
   }
 
   // A host that was absent while a job wrote the set again, as with another partition count, has the earlier one.
@@ -76,11 +76,12 @@ class SetOpener {
     input::DirectoryWorker worker(directory_, options_.io_timeout, context.layout->own_host.resources);
     std::future<std::vector<input::SetRecord>> result = worker.submit_job(&input::read_set_records);
     std::vector<input::SetRecord> records;
-    const auto summaries = context.group.gather_reports<std::vector<RecordSummary>>([&] {
+    auto summaries = context.group.gather_reports<std::vector<RecordSummary>>([&] {
       std::optional<std::vector<input::SetRecord>> found = poll_optional_job(worker, result);
       if (found) records = std::move(*found);
       return found ? std::optional(summarize_records(records)) : std::nullopt;
     });
+    find_removed_sets(context, directory_, summaries);
     if (is_identity_ambiguous(summaries)) return nullptr;
     return select_record(context, directory_, summaries, records,
                          [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
@@ -100,7 +101,10 @@ class SetOpener {
     });
     std::vector<input::HostCopies> copies;
     input::PartitionSet complete;
-    for (const input::CopyReport& report : reports) complete.insert(copies.emplace_back(report.get_copies()).complete);
+    for (const input::CopyReport& report : reports) {
+      complete.insert(copies.emplace_back(report.get_copies()).complete);
+      complete.insert(copies.back().damaged);  // The copies may be damaged in different pieces.
+    }
     context.network.set_placement(*state_, context.layout, std::move(copies), record->definition.partition_count);
     return complete.get_complement(record->definition.partition_count);
   }

@@ -16,6 +16,7 @@ struct RecordSummary {
   std::vector<input::IdentityEntry> settings{};  // SetDefinition::list_settings, which begins with the identity.
   std::uint64_t identity_count = 0;
   std::vector<std::uint64_t> replaced_origin_ids{};
+  bool is_removed = false;  // By this job. It is not sent.
 
   [[nodiscard]] RunIdentity list_settings() const;
   static auto get_fields(auto& self) {
@@ -26,8 +27,11 @@ struct RecordSummary {
 
 [[nodiscard]] std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records);
 
-// True if a record of any host replaces that of `summary`.
-[[nodiscard]] bool is_replaced(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries);
+// Collective. Sets `is_removed` in the summaries of the sets that any leader has removed from its `directory`.
+void find_removed_sets(const input::LeaderContext& context, const std::filesystem::path& directory,
+                       std::span<std::vector<RecordSummary>> summaries);
+// True if the job has removed the set, or if a record of any host replaces it.
+[[nodiscard]] bool is_obsolete(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries);
 
 // Collective. `summaries` is by host index, and `own_records` are those that this leader has summarised. Returns
 // the record that `is_selected` accepts, or null. Throws input::AgreedError if that accepts two different sets.

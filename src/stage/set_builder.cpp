@@ -6,6 +6,7 @@
 #include <set>
 
 #include "input/set_directory.hpp"
+#include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
 #include "system/random_id.hpp"
 
@@ -52,10 +53,10 @@ std::vector<std::uint64_t> list_tasks(const input::SetRecord& record, std::span<
   return task_indices;
 }
 
-struct SharingReport {
-  bool is_shared = false;
+struct HostFlag {
+  bool is_set = false;
 
-  static auto get_fields(auto& self) { return std::tie(self.is_shared); }
+  static auto get_fields(auto& self) { return std::tie(self.is_set); }
 };
 
 }  // namespace
@@ -146,13 +147,14 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   const DirectoryReport& first_report = found_report != reports.end() ? *found_report : reports.front();
   std::vector<std::vector<RecordSummary>> summaries;
   for (const DirectoryReport& report : reports) summaries.push_back(report.records);
+  find_removed_sets(context, options_.directory, summaries);
   const auto is_own = [&](const RecordSummary& summary) {
     return summary.key == key && (first_report.has_origin ? summary.origin_id == first_report.origin_id
                                                           : std::ranges::count(reports, summary.origin_id,
                                                                                &DirectoryReport::own_origin_id) != 0);
   };
   const auto is_resumable = [&](const RecordSummary& summary) {
-    return summary.key == key && is_resumed && !definition_.identity.empty() && !is_replaced(summary, summaries);
+    return summary.key == key && is_resumed && !definition_.identity.empty() && !is_obsolete(summary, summaries);
   };
   const std::string path = options_.directory;
   std::shared_ptr<const input::SetRecord> record = select_record(context, path, summaries, own_records, is_own);
@@ -164,16 +166,18 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   // If a concurrent job has committed these cells while the tasks were running, this job still completes its own files.
   const bool is_stored = record && record->origin_id == origin_id;
   is_committed_ = is_committed_ || is_stored;
+  is_verified_ = !options_.is_durable ||
+                 (is_stored && std::ranges::count(reports, origin_id, &DirectoryReport::own_origin_id) != 0);
   recorded_origin_ids_ = is_stored ? record->replaced_origin_ids : std::vector<std::uint64_t>();
   std::set<std::uint64_t> replaced_ids(recorded_origin_ids_.begin(), recorded_origin_ids_.end());
   bool replaces_own_key = false;
   for (std::size_t host = 0; host < summaries.size(); ++host) {
     for (const RecordSummary& summary : summaries[host]) {
       if (summary.origin_id == origin_id || is_resumable(summary)) continue;
-      if (replaces_other_set || (summary.key == key && is_resumed)) {
+      if (replaces_other_set || summary.is_removed || (summary.key == key && is_resumed)) {
         replaced_ids.insert(summary.origin_id);
         replaces_own_key = replaces_own_key || summary.key == key;
-      } else if (is_new && !record && !is_replaced(summary, summaries)) {
+      } else if (is_new && !record && !is_obsolete(summary, summaries)) {
         // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
         const std::string location = describe_location(*context.layout, path, host);
         throw input::AgreedError(
@@ -185,7 +189,8 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
       }
     }
   }
-  if (replaces_own_key && !replaces_other_set && is_new && !record && context.layout->own_index == 0) {
+  if (replaces_own_key && is_resumed && definition_.identity.empty() && !replaces_other_set && is_new && !record &&
+      context.layout->own_index == 0) {
     print_diagnostic(
         fmt::format("warning: writing the data set in {} again, because a resume needs an identity", path));
   }
@@ -222,9 +227,13 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
                                    is_committed_,
                                    options_.resume,
                                    options_.replaces_other_set};
-  const std::vector<DirectoryReport> reports =
-      gather_job_results(context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
-                                   report = own_report](const storage::Directory& directory) mutable {
+  const std::vector<DirectoryReport> reports = gather_job_results(
+      context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1, report = own_report,
+                removed_sets = context.network.get_removed_sets()](const storage::Directory& directory) mutable {
+        if (!removed_sets->wait_for_removal(directory.get_path(), report.own_origin_id, set.io_timeout)) {
+          throw std::runtime_error(
+              fmt::format("the removal of a data set in {} exceeds the I/O timeout", directory.get_path()));
+        }
         report.is_directory_absent = !directory.read_status("");
         if (set.is_durable) *records = input::read_set_records(directory);
         report.records = summarize_records(*records);
@@ -250,17 +259,17 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
   for (const DirectoryReport& report : reports) {
     for (const RecordSummary& summary : report.records) kept_origin_ids.push_back(summary.origin_id);
   }
-  const std::vector<SharingReport> sharing_reports = gather_job_results(
+  const std::vector<HostFlag> sharing_reports = gather_job_results(
       context, [probe_name, kept_origin_ids, writer = set.writer, must_clean = is_new && !is_committed_,
                 is_only_host = layout.leaders.size() == 1,
                 is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
         if (must_clean) input::remove_abandoned_sets(directory, writer, kept_origin_ids);
-        if (!is_only_host) return SharingReport{!probe_name.empty() && directory.read_status(probe_name).has_value()};
-        if (is_only_machine) return SharingReport();
+        if (!is_only_host) return HostFlag{!probe_name.empty() && directory.read_status(probe_name).has_value()};
+        if (is_only_machine) return HostFlag();
         directory.create();
-        return SharingReport{directory.is_on_network_file_system()};
+        return HostFlag{directory.is_on_network_file_system()};
       });
-  is_shared_ = std::ranges::all_of(sharing_reports, &SharingReport::is_shared);
+  is_shared_ = std::ranges::all_of(sharing_reports, &HostFlag::is_set);
   has_created_directory_ = has_created_directory_ || reports[is_shared_ ? 0 : layout.own_index].is_directory_absent;
   return has_started;
 }
@@ -354,9 +363,9 @@ bool SetBuilder::has_all_copies() const {
 auto SetBuilder::make_fetch_job(const input::HostLayout& layout, std::vector<input::ChunkDescriptor> chunks) const {
   return [files = state_.get_files(), remote = state_.get_remote(), chunks = std::move(chunks),
           placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
-          partitions = missing_[layout.own_index]](const storage::Directory& /*directory*/) {
-    return input::copy_pieces(*remote, placement, *store, files->get_catalog()->list_missing_pieces(chunks, partitions),
-                              true);
+          partitions = missing_[layout.own_index]](const storage::Directory& directory) {
+    return input::copy_pieces(*remote, placement, *store,
+                              files->reload_catalog(directory)->list_missing_pieces(chunks, partitions), true);
   };
 }
 
@@ -373,6 +382,7 @@ void SetBuilder::start_fetch_of_finished_tasks(const input::HostLayout& layout) 
 
 void SetBuilder::fetch_missing_pieces(const input::LeaderContext& context) {
   has_started_ = true;
+  is_verified_ = !options_.is_durable;
   const auto fetch_pieces = [fetch = make_fetch_job(*context.layout, record_->chunks), record = record_,
                              store = state_.get_files()->find_store()](const storage::Directory& directory) {
     const std::vector<input::ChunkRange> lost = fetch(directory);
@@ -382,6 +392,20 @@ void SetBuilder::fetch_missing_pieces(const input::LeaderContext& context) {
   for (const std::vector<std::uint64_t>& task_indices : gather_job_results(context, fetch_pieces)) {
     for (const std::uint64_t index : task_indices) log_->revoke_task(index, TaskState::kLost);
   }
+}
+
+// The hosts of a shared directory divide its files.
+bool SetBuilder::verify_cells(const input::LeaderContext& context) {
+  if (is_verified_) return true;
+  const input::HostLayout& layout = *context.layout;
+  const auto is_selected = [host_count = is_shared_ ? layout.leaders.size() : 1,
+                            index = layout.own_index](const std::string& stem) {
+    return storage::hash_text(stem) % host_count == index % host_count;
+  };
+  const auto verify_files = [files = state_.get_files(), is_selected](const storage::Directory& directory) {
+    return HostFlag{files->verify_files(directory, is_selected)};
+  };
+  return std::ranges::all_of(gather_job_results(context, verify_files), &HostFlag::is_set);
 }
 
 void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
@@ -433,10 +457,15 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
       run_missing_tasks(context);
       locate_copies(context);
     }
-    if (has_all_copies()) break;
+    if (has_all_copies()) {
+      if (verify_cells(context)) break;
+      locate_copies(context);
+      if (has_all_copies()) break;
+    }
     if (repair_count == kMaxRepairCount) {
-      throw input::AgreedError(StatusCode::kInvalidArgument,
-                               fmt::format("the files of the stage \"{}\" keep disappearing", options_.stage));
+      throw input::AgreedError(
+          StatusCode::kInvalidArgument,
+          fmt::format("the files of the stage \"{}\" keep disappearing, or are damaged", options_.stage));
     }
     fetch_missing_pieces(context);
     locate_copies(context);

@@ -57,6 +57,8 @@ class SetBuilder {
   [[nodiscard]] auto make_fetch_job(const input::HostLayout& layout, std::vector<input::ChunkDescriptor> chunks) const;
   void start_fetch_of_finished_tasks(const input::HostLayout& layout);
   void fetch_missing_pieces(const input::LeaderContext& context);
+  // Reads the cells back from the devices. Returns false if any host has damaged ones.
+  bool verify_cells(const input::LeaderContext& context);
   void wait_for_machines(const input::LeaderContext& context);
   void commit_set(const input::LeaderContext& context);
 
@@ -75,6 +77,7 @@ class SetBuilder {
   bool has_origin_ = false;  // `state_` has the agreed ids. They never change, because the store uses them.
   std::vector<std::uint64_t> replaced_origin_ids_;  // Of the sets to remove after the commit.
   std::vector<std::uint64_t> recorded_origin_ids_;  // Those of them that the commit record lists.
+  bool is_verified_ = false;  // The set is temporary, or this call has committed it and stored nothing since.
   bool has_created_directory_ = false;
 
   std::shared_ptr<const input::SetRecord> record_;  // Of the latest inspection, if the log then had all results.

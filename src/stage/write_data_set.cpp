@@ -66,9 +66,10 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   // After any other failure, the other hosts may continue with the files of a shared directory.
   description.on_agreed_error = [&] { must_remove_files = builder->has_uncommitted_files(); };
   const auto run_attempt = [&](const input::LeaderContext& context) {
-    const std::shared_ptr<const input::SetRecord> record = builder->build_set(context);
+    input::SetRecord record = *builder->build_set(context);
+    record.copy_count = options.copy_count;  // The job may gain machines.
     builder->report_statistics();
-    return encode_fields(stage::SetResult{state->get_options().set_id, *record});
+    return encode_fields(stage::SetResult{state->get_options().set_id, std::move(record)});
   };
   std::vector<std::byte> bytes;
   try {

@@ -32,7 +32,7 @@ class DataSetJob : public testing::Test {
 
   [[nodiscard]] std::filesystem::path get_path(const std::string& name) const { return directory_.get_path() / name; }
   [[nodiscard]] std::filesystem::path get_directory(int host) const {
-    return get_path(fmt::format("host-{}/set", is_directory_shared_ ? 0 : host));
+    return get_path(fmt::format("host-{}/set", is_directory_shared_ || host == sharing_host_ ? 0 : host));
   }
   void create_file(const std::string& name) const { std::ofstream{get_path(name)}; }
   void open_gate() const { create_file("gate"); }
@@ -50,9 +50,9 @@ class DataSetJob : public testing::Test {
         make_rankscan_command("run " + options + " --", {get_program_path(program_)}), make_environment(0));
   }
 
-  // A host beyond the job's count is a spare.
+  // A host beyond the job's count has added_host_role_.
   void start_host(int host) {
-    const std::string role = host < host_count_ ? fmt::format("--node-rank {}", host) : "--spare";
+    const std::string role = host < host_count_ ? fmt::format("--node-rank {}", host) : added_host_role_;
     const std::string words =
         fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 {} {}", 2 * host_count_, host_count_,
                     role, make_rendezvous(9000 + 100 * job_count_), timeout_options_, options_);
@@ -172,8 +172,10 @@ class DataSetJob : public testing::Test {
   std::map<std::string, std::string> settings_;
   std::string program_ = "data_set_rank";
   std::string options_;
+  std::string added_host_role_ = "--spare";
   std::string timeout_options_ = "--timeout 1s --takeover-after 1s";  // Of start_host().
   bool is_directory_shared_ = false;
+  int sharing_host_ = 0;  // It uses the directory of host 0.
   int host_count_ = 0;
   int job_count_ = 0;
   std::map<int, std::unique_ptr<Subprocess>> hosts_;

@@ -173,6 +173,7 @@ TEST_F(DataSetTest, DamageInAllCopiesFailsTheJobAndNamesAFile) {
     for (std::uintmax_t offset = 0; offset + 10 < std::filesystem::file_size(path); offset += 500)
       corrupt_file(path, offset);
   }
+  settings_["OPEN"] = "1";
   start_job(2);
   EXPECT_THAT(wait_for_job(1), testing::ContainsRegex("no host has an intact copy of partition 0 .*cells is damaged"));
 }

@@ -128,6 +128,7 @@ TEST_F(LoopInput, DamageInAllCopiesNamesTheStepAndThePartition) {
   std::filesystem::remove_all(get_directory(0) += "-output");
   const std::filesystem::path path = list_files(0, ".cells").at(0);
   corrupt_file(path, std::filesystem::file_size(path) / 2);
+  settings_["OPEN"] = "1";
   start_machine("-n 2");
   EXPECT_THAT(wait_for_job(1),
               ContainsRegex("invalid-argument: step [0-9]+: reading the input failed on partition [0-9]+: .*damaged"));

@@ -38,6 +38,11 @@ TEST_F(DataSetOrigin, ARestartedRankRemovesOnlyTheSetOfItsHandle) {
   EXPECT_TRUE(DataSet::open_local(get_directory(0)).is_local(0));
 }
 
+TEST_F(DataSetOrigin, WhatRemainsOfASetThatTheJobHasRemovedIsAbsent) {
+  run_scenario("removed set", "-n 1");
+  EXPECT_THAT(read_directory_content(get_directory(0)), testing::SizeIs(3));
+}
+
 TEST_F(DataSetOrigin, AJobThatReturnsToAMarkReusesItsNestedSet) {
   run_scenario("restart after nested set", "-n 2 --max-restarts 1");
   EXPECT_TRUE(std::filesystem::exists(get_path("killed")));

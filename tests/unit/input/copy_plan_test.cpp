@@ -42,6 +42,16 @@ TEST(CopyPlan, APartitionIsOnItsOwnHostAndOnTheOneThatWouldTakeItOver) {
   }
 }
 
+TEST(CopyPlan, TwoLaunchersOfOneMachineGetOnlyOneCopy) {
+  HostLayout layout = make_layout(40, 4);
+  for (const int host : {0, 1, 2, 3}) layout.leaders[host].boot_hash = host < 3 ? 7 : 8;
+  const auto plan = plan_copies(layout, std::vector<HostCopies>(4), 40, 2, true);
+  for (int rank = 0; rank < 40; ++rank) {
+    EXPECT_THAT(find_hosts(plan, rank),
+                testing::AllOf(testing::SizeIs(2), testing::Contains(3), testing::Contains(rank / 10)));
+  }
+}
+
 // The tests of that placement show which hosts can be lost together.
 TEST(CopyPlan, ThreeCopiesFollowTheDefaultPlacement) {
   constexpr int kRankCount = 4096;

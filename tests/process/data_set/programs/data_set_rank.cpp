@@ -234,6 +234,11 @@ void run_stages(rankscan::Communicator& job) {
     rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 3, .on_finish = on_finish})
         .run({0}, [](const rankscan::StepContext&, std::span<int> sum, rankscan::StepOutput&) { ++sum[0]; });
   }
+  if (get_text("GATE") == "end") {
+    run_tasks(job, list_tasks("item-", 1),
+              [](const rankscan::TaskContext& context) { return begin_task("end", context), Cell(); },
+              {.stage = "end"});
+  }
   if (job.rank() == 0) std::printf("fingerprint %016lx\n", set.get_fingerprint());
 }
 

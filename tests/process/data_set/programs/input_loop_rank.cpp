@@ -40,6 +40,7 @@ std::vector<Line> make_cell(std::uint64_t step, std::uint64_t partition) {
 }
 
 rankscan::DataSet write_input(rankscan::Communicator& job) {
+  if (!get_text("OPEN").empty()) return open_data_set(job, get_text("DIRECTORY")).value();
   const std::vector<rankscan::Task> tasks(kStepCount / kStepsPerTask, {.name = "steps"});
   rankscan::DataSetOptions options;
   options.stage = "parse";

@@ -113,6 +113,18 @@ void keep_equal_sets_open(Communicator& job) {
   });
 }
 
+// The set of day 0 returns to the directory after its removal, as with a host that has missed that.
+void meet_removed_set(Communicator& job) {
+  const std::filesystem::path backup = std::filesystem::path(kDirectory) += "-backup";
+  const DataSet set = write_value(job, 0, make_options("day 0"));
+  std::filesystem::copy(kDirectory, backup);
+  set.remove();
+  std::filesystem::copy(backup, kDirectory);
+  if (open_data_set(job, kDirectory)) std::puts("WRONG: the removed set is open");
+  check_value(open_data_set(job, backup, {.stage = "open backup"}).value(), 0);
+  check_value(write_value(job, 1, make_options("day 1")), 1);
+}
+
 // The subgroup of the odd ranks begins once that of the even ones has finished.
 void run_subgroups_in_order(Communicator& job, const std::function<void(Communicator&, int)>& function) {
   const int color = job.rank() % 2;
@@ -170,7 +182,8 @@ int main() try {
       {"equal sets", &keep_equal_sets_open},
       {"sets of subgroups", &write_sets_of_subgroups},
       {"loops of subgroups", &run_loops_of_subgroups},
-      {"temporary sets", &write_temporary_sets}};
+      {"temporary sets", &write_temporary_sets},
+      {"removed set", &meet_removed_set}};
   Communicator job = Communicator::connect();
   scenarios.at(get_variable("SET_SCENARIO"))(job);
 } catch (const std::exception& error) {

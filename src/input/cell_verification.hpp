@@ -1,0 +1,20 @@
+// Finds the pieces of a cell file that fail their checksums. An empty file with its stem then marks it as damaged, so
+// that each later inspection verifies it, and counts only its intact pieces as copies.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "input/partition_set.hpp"
+#include "storage/io/directory.hpp"
+
+namespace rankscan::input {
+
+using DamagedPieces = std::map<std::uint64_t, PartitionSet>;  // By the offset of their fragment.
+
+// Reads all fragments that the index of `stem` lists. What the device cannot read is damaged.
+[[nodiscard]] DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std::string& stem);
+// Returns false if the file was marked already, or if the directory is read-only.
+bool mark_file_as_damaged(const storage::Directory& directory, const std::string& stem);
+
+}  // namespace rankscan::input

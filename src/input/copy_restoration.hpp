@@ -1,0 +1,42 @@
+// Fetches the pieces of a committed set that this host lacks, or has only in damaged files.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "input/host_thread.hpp"
+#include "input/remote_copies.hpp"
+#include "input/set_files.hpp"
+#include "input/set_record.hpp"
+
+namespace rankscan::input {
+
+// Stores the `missing` pieces that other hosts have, and returns the rest. It waits for hosts that do not answer, until
+// the placement is outdated. With `is_awaited` the job shows that wait, which then ends with the recover timeout.
+std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
+                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
+
+// A job for a DirectoryWorker. It returns true if the host then has all of `partitions`. A fault only causes a warning.
+struct CopyRestoration {
+  std::shared_ptr<SetFiles> files;
+  std::shared_ptr<RemoteCopies> remote;
+  std::shared_ptr<const SetRecord> record;
+  std::shared_ptr<const SetPlacement> placement;
+  PartitionSet partitions;
+  StoreOptions options;
+
+  bool operator()(const storage::Directory& directory) const;
+};
+
+// Thread-safe. It runs the restorations that this process begins when it finds damage, on a thread of its own.
+class DamageRepair {
+ public:
+  void start_restoration(CopyRestoration restoration);
+
+ private:
+  std::mutex mutex_;
+  std::optional<DirectoryWorker> worker_;
+};
+
+}  // namespace rankscan::input
