@@ -82,7 +82,7 @@ class ReplaySource final : public RecordSource {
       : metadata_(decode_metadata(run.metadata).value_or(ReplayMetadata())),
         is_book_selected_(select_books(selection, metadata_.labels, run.book_count)),
         first_selected_offset_(selection.first_offset) {
-    define_columns(run.book_count);
+    define_columns(run.book_count, run.totals && run.totals->record_count == 0);
     std::vector<std::string> names = selection.columns;
     if (names.size() == 1 && names.front() == kSummaryColumns) {
       names = {"offset", "event", "book", "kind", "leg", "position", "cash", "fees"};
@@ -179,7 +179,6 @@ class ReplaySource final : public RecordSource {
   }
 
   void add_book_label_column(const char* name, std::vector<std::string> names, std::size_t book_count) {
-    if (names.empty()) return;
     names.resize(book_count);
     Column column{name, ColumnType::kLabel};
     auto get_label = [labels = add_labels(names, column)](const Record& record) { return labels[record.book]; };
@@ -305,17 +304,20 @@ class ReplaySource final : public RecordSource {
                      [](const Event& event) { return std::optional(Int128{event.price}); });
   }
 
-  void define_columns(std::size_t book_count) {
+  // A query that fits other nights must also fit one without records, which cannot show whether its feed has times.
+  void define_columns(std::size_t book_count, bool is_empty) {
     add_column({"offset"}, [this](const Record& record) {
       return static_cast<std::int64_t>(run_offset_ + (&record - run_.records.data()));
     });
     add_column({"event"}, [](const Record& record) { return static_cast<std::int64_t>(record.event_index); });
     if (!metadata_.source_files.empty()) define_source_columns();
     define_key_columns();
-    if (metadata_.has_times) define_time_columns();
+    if (metadata_.has_times || is_empty) define_time_columns();
     add_column({"book", ColumnType::kSigned, 32}, [](const Record& record) { return std::int64_t{record.book}; });
-    add_book_label_column("account", metadata_.labels.accounts, book_count);
-    add_book_label_column("symbol", metadata_.labels.symbols, book_count);
+    const BookLabels& labels = metadata_.labels;
+    const bool has_no_book = is_empty && labels.symbols.empty();
+    if (!labels.accounts.empty() || has_no_book) add_book_label_column("account", labels.accounts, book_count);
+    if (!labels.symbols.empty() || has_no_book) add_book_label_column("symbol", labels.symbols, book_count);
     Column kinds{"kind", ColumnType::kLabel};
     add_labels(kRecordKindNames, kinds);
     add_column(std::move(kinds), [](const Record& record) { return std::uint32_t{record.kind}; });
