@@ -11,6 +11,7 @@
 #include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/trade_input.hpp"
+#include "replay/reconciliation/input_history.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -107,9 +108,8 @@ std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState
     rows[book].name = book_names_[book];
     rows[book].state = states[book];
   }
-  const std::vector<BookMetadata> input_books = reader_->read_book_metadata();
-  for (std::uint32_t book = 0; book < input_books.size(); ++book) {
-    merge_book_metadata(rows[renumbering_.renumber_book(book)], input_books[book]);
+  for (const auto& [book, history] : load_input_history(reader_->read_metadata()).books) {
+    merge_book_history(rows[renumbering_.renumber_book(book)], history);
   }
   return rows;
 }

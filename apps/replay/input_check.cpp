@@ -13,10 +13,11 @@ bool check_input_against_books(EventSource& source, const Schema& schema, const 
   const InputMetadata metadata = source.get_reader().read_metadata();
   bool needs_events = false;
   try {
-    check_opening_books(source.read_opening_rows(), metadata, schema, [&](const BatchSink& sink) {
-      needs_events = true;
-      source.get_reader().copy_batches(events, sink);
-    });
+    check_opening_books(source.read_opening_rows(), metadata, schema,
+                        [&](const BatchSink& sink, const EventFilter& filter) {
+                          needs_events = true;
+                          source.get_reader().copy_batches(events, sink, filter);
+                        });
   } catch (const InputError& error) {
     if (opening_name.empty()) throw;
     throw InputError(fmt::format("--opening {}: {}", opening_name, error.what()));

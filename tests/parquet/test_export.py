@@ -162,6 +162,24 @@ class ExportTest(unittest.TestCase):
         self.assert_export({name: [expected[name][row] for row in selected] for name in ("offset", "key", "cash")},
                            ["offset"], "--account", "north", "--columns", "offset,key,cash", formats=["parquet"])
 
+    def test_the_query_of_a_night_fits_one_without_trades(self):
+        trades, opening = self.directory / "holiday.csv", self.directory / "opening.csv"
+        trades.write_text("time,account,symbol,side,quantity,price\n")
+        for index, books in enumerate(["", "M1,ACME,5\n"]):
+            opening.write_text("account,symbol,position\n" + books)
+            export = self.directory / f"export-{index}"
+            self.run_command("replay", "-n", 2, "--trades", trades, "--opening", opening,
+                             "--output", self.directory / f"output-{index}", "--export", export)
+            query = f"SELECT time, symbol, quantity, price, cash FROM '{export}/*.parquet' WHERE account = 'M1'"
+            self.assertEqual(duckdb.sql(query).fetchall(), [])
+
+    def test_each_part_of_a_key_has_a_column_if_only_a_later_file_has_it(self):
+        paths = [self.directory / "a.csv", self.directory / "b.csv"]
+        paths[0].write_text("exec id,symbol,side,quantity,price\nE1,ACME,buy,10,3\n")
+        paths[1].write_text("exec id,venue,symbol,side,quantity,price\nE2,XNYS,ACME,buy,11,3\n")
+        self.run_command("replay", "-n", 2, "--trades", *paths, "--output", self.output)
+        self.assert_export({"key": ["E1", "E2"], "key_2": ["", "XNYS"]}, ["key"], "--columns", "key,key_2")
+
     def test_every_field_type_keeps_its_extreme_values(self):
         generator = random.Random(2)
         integer_formats = {f"{kind}{size}": (size, kind == "i") for kind in "iu" for size in (1, 2, 4, 8)}

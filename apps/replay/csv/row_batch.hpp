@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -24,6 +25,20 @@ inline constexpr std::int64_t kNoSequenceNumber = -1;
          (event.kind != EventKind::kDividend || event.quantity == 0);
 }
 
+// What a row says that its event pays, with kMoneyDecimals.
+struct StatedPayment {
+  Int128 amount = 0;   // Received by the book, after the charges. A magnitude unless is_signed.
+  Int128 charges = 0;  // Paid by the book.
+  Int128 tolerance = 0;
+  bool is_signed = false;
+
+  // `gross_payment` is what the book receives before the charges: position * price for a dividend or a close-out, and
+  // its negation for financing.
+  [[nodiscard]] bool matches_payment(Int128 gross_payment) const noexcept;
+
+  static auto get_fields(auto& self) { return std::tie(self.amount, self.charges, self.tolerance, self.is_signed); }
+};
+
 // A row that cancels or corrects a trade. A correction or a reversal states a whole trade. A cancellation may omit
 // values, which are 0 in its Event, and those that it states are the trade's own: the quantity is not negated.
 struct Amendment {
@@ -37,25 +52,17 @@ struct Amendment {
   EventTime original_time{};
   bool has_fee = false;     // A declared fee column is not null.
   bool is_omitted = false;  // As in RowMeaning.
+  bool is_sale = false;     // Of the trade, if has_side.
+  // Of a cancellation without has_book, the parts that it states.
+  std::string account{};
+  std::string symbol{};
+  std::optional<StatedPayment> payment{};  // Of a cancellation. The signs of its amount and charges say nothing.
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
-                    self.original_time, self.has_fee, self.is_omitted);
+                    self.original_time, self.has_fee, self.is_omitted, self.is_sale, self.account, self.symbol,
+                    self.payment);
   }
-};
-
-// What a row says that its event pays, with kMoneyDecimals.
-struct StatedPayment {
-  Int128 amount = 0;   // Received by the book, after the charges. A magnitude unless is_signed.
-  Int128 charges = 0;  // Paid by the book.
-  Int128 tolerance = 0;
-  bool is_signed = false;
-
-  // `gross_payment` is what the book receives before the charges: position * price for a dividend or a close-out, and
-  // its negation for financing.
-  [[nodiscard]] bool matches_payment(Int128 gross_payment) const noexcept;
-
-  static auto get_fields(auto& self) { return std::tie(self.amount, self.charges, self.tolerance, self.is_signed); }
 };
 
 // The amount of an event that pays for the whole position, which no single row can check.

@@ -241,10 +241,8 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
       record_netted_account(is_null_name(account, schema_.null_markers) ? "" : account, state.summary.netted_account);
     }
   } else {
-    batch.amendments.push_back(read_amendment(meaning.action, values, has_book));
+    batch.amendments.push_back(read_amendment(meaning, values, has_book));
     batch.amendments.back().row = row;
-    batch.amendments.back().has_fee = values.has_fee;
-    batch.amendments.back().is_omitted = meaning.is_omitted;
   }
 
   batch.events.push_back(values.event);
@@ -263,8 +261,8 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     batch.currencies.resize(row);
     batch.currencies.push_back(values.currency);
   }
-  if (values.position_payment) {
-    batch.position_payments.push_back({row, *values.position_payment});
+  if (values.payment && meaning.action == RowAction::kBook) {
+    batch.position_payments.push_back({row, *values.payment});
   }
   for (std::size_t index = 0; index < binding_.kept_columns.size(); ++index) {
     const std::size_t column = binding_.kept_columns[index];
@@ -333,13 +331,21 @@ std::int64_t RowConverter::read_sequence_number() const {
   return static_cast<std::int64_t>(parsed.value);
 }
 
-Amendment RowConverter::read_amendment(RowAction action, const RowValues& values, bool has_book) {
-  Amendment amendment{0,
-                      std::string(references_.read_key(fields_, Role::kReference)),
-                      has_book,
-                      values.has_side,
-                      values.has_quantity,
-                      values.has_price};
+Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValues& values, bool has_book) {
+  const RowAction action = meaning.action;
+  Amendment amendment{.referenced_key = std::string(references_.read_key(fields_, Role::kReference)),
+                      .has_book = has_book,
+                      .has_side = values.has_side,
+                      .has_quantity = values.has_quantity,
+                      .has_price = values.has_price,
+                      .has_fee = values.has_fee,
+                      .is_omitted = meaning.is_omitted,
+                      .is_sale = values.is_sale,
+                      .payment = values.payment};
+  if (!has_book && !meaning.is_omitted) {
+    amendment.account = books_.read_name_part(fields_, binding_, Role::kAccount);
+    amendment.symbol = books_.read_name_part(fields_, binding_, Role::kSymbol);
+  }
   if (amendment.referenced_key.empty()) {
     amendment.referenced_key = references_.read_key(fields_, Role::kKey);
   }
@@ -349,7 +355,7 @@ Amendment RowConverter::read_amendment(RowAction action, const RowValues& values
                     "schema FILE` and --schema, or remove both rows",
                     get_action_name(action)));
   }
-  if (!schema_.has_global_keys() && !(has_book && values.has_side)) {
+  if (!schema_.has_global_keys() && !(has_book && values.has_side && values.has_quantity)) {
     throw InputError(
         "the cancellation lacks the book, the side or the quantity of its trade; if its key alone names one trade, "
         "give that column the role key in a --schema");

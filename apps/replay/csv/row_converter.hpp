@@ -41,7 +41,7 @@ class RowConverter {
   [[nodiscard]] EventTime read_other_time(const TimeFields& fields);
   void check_date(const EventTime& time);
   [[nodiscard]] std::int64_t read_sequence_number() const;
-  [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
+  [[nodiscard]] Amendment read_amendment(const RowMeaning& meaning, const RowValues& values, bool has_book);
   void check_new_event(std::string_view key);
   // Whether a longer valid value in the current row's last field, that of `column_index`, could change the result.
   // `event` is the row's, or null if the row is skipped.

@@ -33,6 +33,7 @@ std::optional<Table> parse_table(std::string_view text, const std::function<bool
     for (csv::Fields fields; tokenizer.read_row(fields);) {
       state.line = tokenizer.get_line();
       if (!shape.is_data_row(fields, tokenizer.get_row_text(), state)) {
+        if (state.summary.footer_line != 0) table.footer_rows.push_back({state.line, {fields.begin(), fields.end()}});
         continue;
       }
       shape.check_data_row(fields, tokenizer.get_row_text(), state);

@@ -25,7 +25,8 @@ struct Table {
   char delimiter = ',';
   std::vector<std::string> title_lines;  // Above the header, as they are.
   TableRow header;
-  std::vector<TableRow> rows;  // Without empty rows, repeated headers and a footer.
+  std::vector<TableRow> rows;           // Without empty rows, repeated headers and a footer.
+  std::vector<TableRow> footer_rows{};  // With any number of fields.
 };
 
 // The header is the line with the most fields that `is_known_name` accepts. Returns nullopt if no line has one.

@@ -160,7 +160,6 @@ void ValueReader::read_values(const RowMeaning& meaning) {
     read_book_event(kind, quantity == kNull ? 0 : quantity);
   } else if (meaning.action == RowAction::kCancel) {
     read_cancellation(meaning, quantity == kNull ? 0 : quantity);
-    return;
   } else {
     read_trade(meaning, quantity);
   }
@@ -168,7 +167,7 @@ void ValueReader::read_values(const RowMeaning& meaning) {
     read_fee(meaning.action);
   }
   if (!binding_.get_columns(Role::kAmount).empty()) {
-    check_amount(meaning.action);
+    meaning.action == RowAction::kCancel ? read_cancelled_amount() : check_amount(meaning.action);
   }
 }
 
@@ -205,7 +204,8 @@ void ValueReader::read_cancellation(const RowMeaning& meaning, std::int64_t quan
   const bool has_side_column = !binding_.get_columns(Role::kSide).empty() && !schema_.has_signed_quantities;
   values_.has_quantity = quantity != 0 || meaning.action == RowAction::kReverse;
   values_.has_price = values_.has_price && (values_.event.price != 0 || values_.has_quantity);
-  values_.has_side = values_.has_quantity && (meaning.side || !has_side_column);
+  values_.has_side = meaning.side || (values_.has_quantity && !has_side_column);
+  values_.is_sale = (meaning.side ? meaning.side->is_sale : quantity < 0) != schema_.has_opposite_cancellations;
   if (meaning.side || !values_.has_side) {
     quantity = meaning.side && meaning.side->is_sale ? -std::abs(quantity) : std::abs(quantity);
   }
@@ -254,7 +254,7 @@ void ValueReader::read_fee(RowAction action) {
     }
     values_.has_fee = true;
     if (value < 0 && binding_.columns[column].declaration.sign == SignConvention::kUnsigned &&
-        action != RowAction::kReverse) {
+        action != RowAction::kReverse && action != RowAction::kCancel) {
       throw InputError(fmt::format(
           R"(the fee {} is negative; declare "sign": "cash" if the book pays it, or "sign": "cost" if it is a rebate)",
           describe_field(column)));
@@ -298,7 +298,7 @@ void ValueReader::check_amount(RowAction action) {
   }
   payment.charges *= action == RowAction::kReverse && schema_.has_opposite_cancellations ? -1 : 1;
   if (event.kind != EventKind::kTrade && event.quantity == 0) {
-    values_.position_payment = payment;
+    values_.payment = payment;
     return;
   }
   const Int128 gross_payment = Int128{event.quantity} * event.price * (event.kind == EventKind::kTrade ? -1 : 1);
@@ -310,6 +310,19 @@ void ValueReader::check_amount(RowAction action) {
                     format_decimal(payment.tolerance, kMoneyDecimals),
                     format_decimal(gross_payment - payment.charges, kMoneyDecimals),
                     format_decimal(payment.charges, kMoneyDecimals)));
+  }
+}
+
+// An amount without the charges that it includes cannot be compared.
+void ValueReader::read_cancelled_amount() {
+  const std::size_t amount_column = binding_.get_column(Role::kAmount);
+  StatedPayment payment{.amount = read_money(amount_column).value_or(0),
+                        .tolerance = binding_.columns[amount_column].declaration.tolerance};
+  for (const std::size_t column : binding_.get_columns(Role::kCharge)) {
+    payment.charges += get_paid_value(read_money(column).value_or(0), binding_.columns[column]);
+  }
+  if (payment.amount != 0 && (payment.charges != 0 || binding_.get_columns(Role::kCharge).empty())) {
+    values_.payment = payment;
   }
 }
 

@@ -15,12 +15,13 @@ namespace rankscan::replay::csv {
 struct RowValues {
   Event event;  // Without its book.
   Currency currency;
-  std::optional<StatedPayment> position_payment;
+  std::optional<StatedPayment> payment;  // If only the position or the cancelled trade can check it.
   // Only a cancellation can lack these.
   bool has_side = true;
   bool has_quantity = true;
   bool has_price = true;
   bool has_fee = false;  // A declared fee column is not null.
+  bool is_sale = false;  // Only of a cancellation or a reversal.
 };
 
 // Lives for one row.
@@ -45,6 +46,7 @@ class ValueReader {
   void read_book_event(EventKind kind, std::int64_t quantity);
   void read_fee(RowAction action);
   void check_amount(RowAction action);
+  void read_cancelled_amount();
 
   [[nodiscard]] std::string describe_field(std::size_t column) const;
   [[noreturn]] void throw_field_error(Role role, std::string_view predicate) const;

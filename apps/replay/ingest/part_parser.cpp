@@ -13,12 +13,19 @@ namespace {
 void read_stored_rows(const StoredFile& stored, StoredSource& source, const FileRange& range,
                       const RowBatchSink& sink) {
   std::vector<std::string> book_names = stored.description.metadata.book_names;
+  std::vector<Currency> currencies(book_names.size());  // By book. A cancellation is compared with them.
+  std::ranges::transform(stored.description.metadata.books, currencies.begin(),
+                         [](const BookMetadata& book) { return parse_currency(book.currency).value_or(Currency()); });
+  const bool has_currencies = !std::ranges::all_of(currencies, &Currency::empty);
   source.get_reader().copy_batches({range.begin, range.end}, [&](EventBatch batch) {
     EventAnnotations& annotations = batch.annotations;
     RowBatch rows;
     rows.new_book_names = std::exchange(book_names, {});
     rows.actions.assign(batch.events.size(), RowAction::kBook);
     rows.events = std::move(batch.events);
+    if (has_currencies) {
+      for (const Event& event : rows.events) rows.currencies.push_back(currencies[event.book]);
+    }
     rows.keys = std::move(annotations.keys);
     rows.times = std::move(annotations.times);
     rows.kept_columns.resize(stored.kept_column_count);

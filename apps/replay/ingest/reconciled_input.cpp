@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replay/migration/legacy_amounts.hpp"
+#include "replay/reconciliation/override_scope.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -41,10 +42,14 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
     InputHistory files = std::move(events.history);
     events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), ShuffleRetention::kRecomputed, {},
                              error_);
+    // The merged blocks lack the rows that became no event.
+    for (std::size_t book = 0; book < events.history.books.size(); ++book) {
+      events.history.books[book].history.add_amendments(files.books[book].history.amendments);
+    }
     files.books = std::move(events.history.books);
     events.history = std::move(files);
   }
-  if (error_.has_error()) throw InputError(error_.get_message());
+  if (error_.has_error()) throw InputError(append_override_scopes(error_.get_message()));
   const TradeInput& input = stages.get_options().input;
   report_counts(input, plan.schema.duplicate_policy, joined_.summary.counts);
   check_totals(input, events.fingerprinter.get_event_count());
@@ -68,7 +73,7 @@ void ReconciledInput::describe_input(CheckedEvents events) {
               .source_files = layout.source_files,
               .kept_column_names = plan.kept_column_names};
   for (const LayoutFile& file : layout.files) {
-    if (metadata.key_column_names.empty()) metadata.key_column_names = file.key_names;
+    if (file.key_names.size() > metadata.key_column_names.size()) metadata.key_column_names = file.key_names;
   }
   const JoinCounts& counts = joined_.summary.counts;
   events.history.reveals_repetitions &=

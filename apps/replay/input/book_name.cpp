@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "replay/input/event.hpp"
 #include "replay/input/text.hpp"
 
@@ -26,6 +28,8 @@ bool is_valid_book_name(const BookName& name) {
   return !name.symbol.empty() && byte_count <= kMaxSymbolBytes && is_printable_utf8(name.symbol) &&
          is_printable_utf8(name.account);
 }
+
+void convert_name_to_upper(std::string& name) { std::ranges::transform(name, name.begin(), to_upper); }
 
 std::string describe_book(const BookName& name) {
   return fmt::format("symbol {}{}", quote_value(name.symbol),

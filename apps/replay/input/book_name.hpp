@@ -20,6 +20,8 @@ struct BookName {
 void join_book_name(const BookName& name, std::string& joined);
 // The symbol is not empty, both parts are printable UTF-8, and the joined name has at most kMaxSymbolBytes bytes.
 [[nodiscard]] bool is_valid_book_name(const BookName& name);
+// Applies SymbolCase::kUpper to a joined name.
+void convert_name_to_upper(std::string& name);
 // For messages: symbol "ACME" of account "7".
 [[nodiscard]] std::string describe_book(const BookName& name);
 

@@ -1,8 +1,10 @@
 // A row of an opening or closing file.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "rankscan/affine.hpp"
 #include "replay/input/event_time.hpp"
@@ -19,14 +21,23 @@ namespace rankscan::replay {
 // events.
 inline constexpr std::uint64_t kInputHashMark = std::uint64_t{UINT32_MAX} << 32U;
 
+inline constexpr std::size_t kMaxReversalIdCount = 32;
+
+// Values of BookRow::last_position_event_time: for such an event that cannot be ordered by its time, and for a book
+// whose opening file does not state whether it has had one.
+inline constexpr EventTime kUntimedEventMark{.base = TimeBase::kNumber};
+inline constexpr EventTime kUnknownHistoryMark{.nanoseconds = -1, .base = TimeBase::kNumber};
+
 struct BookRow {
   std::string name;  // See book_name.hpp.
   AffineState state{};
   std::string currency{};  // Empty if it is unknown.
-  EventTime last_time{};   // Of the book's latest event in any earlier replay.
-  // Of its latest event whose effect depends on the position. The number 0 stands for such an event without a time.
+  EventTime last_time{};   // The latest of the book's events and removed trades in any earlier replay.
+  // A trade with a later time has been applied after all events whose effect depends on the position or the fees.
   EventTime last_position_event_time{};
   std::uint64_t last_event_hash = 0;  // Identifies the input that the book has last been given, or is 0 if unknown.
+  std::uint64_t last_trade_hash = 0;  // Of the key and the values of its last trade, or 0 if that has no key.
+  std::vector<std::uint64_t> reversal_ids{};  // Ascending. If there are kMaxReversalIdCount, lower ones may be missing.
 
   friend bool operator==(const BookRow&, const BookRow&) = default;
 };

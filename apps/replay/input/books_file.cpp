@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <iterator>
 #include <unordered_set>
 
 #include "replay/csv/table.hpp"
@@ -13,6 +14,7 @@
 #include "replay/input/input_stream.hpp"
 #include "replay/input/text.hpp"
 #include "replay/migration/legacy_books.hpp"
+#include "replay/reconciliation/amendment_history.hpp"
 #include "replay/schema/time_text.hpp"
 
 namespace rankscan::replay {
@@ -29,13 +31,17 @@ enum Column : std::size_t {
   kLastTimeColumn,
   kLastPositionTimeColumn,
   kLastEventColumn,
+  kLastTradeColumn,
+  kReversalsColumn,
   kBookCountColumn,  // Last, so that a file that ends within a row has a wrong count.
   kColumnCount
 };
 constexpr std::array<std::string_view, kColumnCount> kColumnNames{
-    "account",  "symbol",    "position",           "cash",       "fees",
-    "currency", "last_time", "last_position_time", "last_event", "book_count"};
-constexpr std::string_view kHashPrefix = "0x";  // A spreadsheet keeps it as text.
+    "account",    "symbol",     "position",  "cash",      "fees", "currency", "last_time", "last_position_time",
+    "last_event", "last_trade", "reversals", "book_count"};
+constexpr std::string_view kHashPrefix = "0x";        // A spreadsheet keeps it as text.
+constexpr std::string_view kZonePrefix = "[zone 0x";  // Of EventTime::zone_hash, after a time.
+constexpr std::string_view kUnknownHistoryText = "unknown";
 
 std::string format_header(Column first, Column last) {
   return fmt::format("{}\n", fmt::join(kColumnNames.begin() + first, kColumnNames.begin() + last + 1, ","));
@@ -47,19 +53,41 @@ std::size_t find_column(std::string_view name) {
   return std::ranges::find(kColumnNames, normalize_name(name), normalize_name) - kColumnNames.begin();
 }
 
-// Returns the last column if `text` begins with the header of a closing file. Earlier releases end it with the fees.
-std::optional<Column> parse_closing_header(std::string_view text) {
-  for (const Column first : {kAccountColumn, kSymbolColumn}) {
-    for (const Column last : {kFeesColumn, kBookCountColumn}) {
-      if (text.starts_with(format_header(first, last))) return last;
-    }
+// Returns the number of columns after the names if `text` begins with the header of a closing file, and otherwise 0.
+std::size_t count_closing_values(std::string_view text) {
+  if (text.starts_with("account,")) text.remove_prefix(text.find(',') + 1);
+  // The first is that of the releases before 0.4.0, and the second that of 0.4.0.
+  for (const std::string& header :
+       {format_header(kSymbolColumn, kFeesColumn),
+        std::string("symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"),
+        format_header(kSymbolColumn, kBookCountColumn)}) {
+    if (text.starts_with(header)) return std::ranges::count(header, ',');
   }
-  return std::nullopt;
+  return 0;
+}
+
+std::string format_hash(std::uint64_t hash) { return hash == 0 ? "" : fmt::format("{}{:016x}", kHashPrefix, hash); }
+
+// A zone whose offset is unknown is compared by the hash of its name.
+std::string format_book_time(const EventTime& time) {
+  if (time == kUnknownHistoryMark) return std::string(kUnknownHistoryText);
+  return format_time(time) + (time.zone_hash == 0 ? "" : fmt::format("{}{:04x}]", kZonePrefix, time.zone_hash));
+}
+
+std::optional<EventTime> parse_book_time(std::string_view text, std::optional<DateLayout> date_layout) {
+  const std::size_t zone_offset = text.find(kZonePrefix);
+  std::optional<EventTime> time =
+      TimeParser({.date_layouts = date_layout ? get_layout_bit(*date_layout) : kAllDateLayouts})
+          .parse_fields({.time = text.substr(0, zone_offset)});
+  if (!time || zone_offset == std::string_view::npos) return time;
+  text.remove_prefix(zone_offset + kZonePrefix.size());
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), time->zone_hash, 16);
+  return time->has_value() && error == std::errc() && std::string_view(end, text.end()) == "]" ? time : std::nullopt;
 }
 
 // Only the names, which come first, can contain a comma.
-bool has_closing_numbers(std::string_view line, Column last_column) {
-  for (std::size_t column = last_column; column >= kPositionColumn; --column) {
+bool has_closing_numbers(std::string_view line, std::size_t value_count) {
+  for (std::size_t column = kSymbolColumn + value_count; column >= kPositionColumn; --column) {
     const std::size_t comma = line.rfind(',');
     if (comma == std::string_view::npos) return false;
     if (column <= kFeesColumn) {
@@ -95,14 +123,27 @@ bool is_spreadsheet_artifact(std::string_view name) {
           name.find_first_not_of("0123456789.,E+") == std::string_view::npos);
 }
 
+bool looks_like_position(std::string_view value) {
+  return looks_like_number(value) && value.find_first_of("-/:", 1) == std::string_view::npos;
+}
+
+// Passes the index and the text of each field of `line`, whatever its delimiter is.
+template <typename Visitor>
+void visit_values(std::string_view line, const Visitor& visit_value) {
+  for (std::size_t begin = 0, end = 0, field = 0; begin <= line.size(); begin = end + 1, ++field) {
+    end = std::min(line.find_first_of(",;\t|", begin), line.size());
+    visit_value(field, trim_field(line.substr(begin, end - begin)));
+  }
+}
+
 class BookTableParser {
  public:
-  BookTableParser(const Table& table, std::span<const std::string> ignored_columns) : table_(table) {
+  BookTableParser(const Table& table, const BooksFileOptions& options) : table_(table), options_(options) {
     std::vector<std::string> unknown_columns;
     for (std::size_t field = 0; field < table.header.fields.size(); ++field) {
       const std::string& name = table.header.fields[field];
       const auto has_value = [&](const TableRow& row) { return !row.fields[field].empty(); };
-      if (std::ranges::count(ignored_columns, normalize_name(name), normalize_name) != 0 ||
+      if (std::ranges::count(options.ignored_columns, normalize_name(name), normalize_name) != 0 ||
           (name.empty() && std::ranges::none_of(table.rows, has_value))) {
         continue;
       }
@@ -123,11 +164,12 @@ class BookTableParser {
           fmt::join(unknown_columns, ", ")));
     }
     check_title();
+    if (!has_book_count()) check_footer();
   }
 
   [[nodiscard]] bool has_book_count() const { return fields_[kBookCountColumn].has_value(); }
 
-  [[nodiscard]] std::vector<BookRow> parse_books(SymbolCase symbol_case, std::optional<char> decimal_separator) const {
+  [[nodiscard]] std::vector<BookRow> parse_books(std::optional<char> decimal_separator) const {
     if (table_.rows.size() > kMaxBookCount) throw InputError(fmt::format("it has more than {} books", kMaxBookCount));
     if (has_book_count() && table_.rows.empty()) {
       throw InputError("it has a book_count column but no row, so it is truncated");
@@ -144,7 +186,7 @@ class BookTableParser {
     std::unordered_set<std::string> names;
     for (const TableRow& row : table_.rows) {
       try {
-        BookRow book{parse_name(row, symbol_case)};
+        BookRow book{parse_name(row)};
         if (!books.empty() && has_account(book) != has_account(books.front())) {
           throw InputError("some rows have an account and others have none");
         }
@@ -154,8 +196,10 @@ class BookTableParser {
         check_book_count(row);
         parse_values(row, std::span(numbers).subspan(books.size() * number_fields.size()), book);
         book.last_time = parse_optional_time(row, kLastTimeColumn);
-        book.last_position_event_time = parse_optional_time(row, kLastPositionTimeColumn);
-        book.last_event_hash = parse_hash(row);
+        book.last_position_event_time = parse_position_time(row, book.last_time);
+        book.last_event_hash = parse_hash(row, kLastEventColumn, get_field(row, kLastEventColumn));
+        book.last_trade_hash = parse_hash(row, kLastTradeColumn, get_field(row, kLastTradeColumn));
+        book.reversal_ids = parse_reversal_ids(row);
         books.push_back(std::move(book));
       } catch (const InputError& error) {
         throw InputError(fmt::format("line {}: {}", row.line, error.what()));
@@ -184,31 +228,43 @@ class BookTableParser {
   // A line above the header must not be a book, or the header of another table.
   void check_title() const {
     for (const std::string& line : table_.title_lines) {
-      std::size_t field = 0;
-      for (std::size_t begin = 0, end = 0; begin <= line.size(); begin = end + 1, ++field) {
-        end = std::min(line.find_first_of(",;\t|", begin), line.size());
-        const std::string_view value = trim_field(std::string_view(line).substr(begin, end - begin));
-        const bool is_position = field == fields_[kPositionColumn] && looks_like_number(value) &&
-                                 value.find_first_of("-/:", 1) == std::string_view::npos;
+      visit_values(line, [&](std::size_t field, std::string_view value) {
+        const bool is_position = field == fields_[kPositionColumn] && looks_like_position(value);
         if (value.size() < line.size() && (is_position || find_column(value) == kPositionColumn)) {
           throw InputError(
               fmt::format("the line {} precedes the header in line {}, but may be a part of a table of books",
                           quote_value(line), table_.header.line));
         }
+      });
+    }
+  }
+
+  // A footer must not be a book that lacks fields or has another delimiter.
+  void check_footer() const {
+    for (const TableRow& row : table_.footer_rows) {
+      const std::string text = fmt::format("{}", fmt::join(row.fields, ","));
+      const std::string_view line = std::string_view(text).substr(0, text.find_last_not_of(',') + 1);
+      bool has_number = looks_like_position(line.substr(line.rfind(' ') + 1)) && !line.starts_with("Page ");
+      visit_values(line,
+                   [&](std::size_t /*field*/, std::string_view value) { has_number |= looks_like_position(value); });
+      if (has_number) {
+        throw InputError(
+            fmt::format("line {}: {} may be a footer, or a book without all {} fields; remove or correct it", row.line,
+                        quote_value(line), table_.header.fields.size()));
       }
     }
   }
 
-  [[nodiscard]] std::string parse_name(const TableRow& row, SymbolCase symbol_case) const {
+  [[nodiscard]] std::string parse_name(const TableRow& row) const {
     const std::string account = unescape_csv_text(get_field(row, kAccountColumn));
-    std::string symbol = unescape_csv_text(get_field(row, kSymbolColumn));
-    if (symbol_case == SymbolCase::kUpper) std::ranges::transform(symbol, symbol.begin(), to_upper);
+    const std::string symbol = unescape_csv_text(get_field(row, kSymbolColumn));
     if (!is_valid_book_name({account, symbol})) {
       throw InputError(fmt::format("{} is empty, is not printable UTF-8, or has more than {} bytes",
                                    describe_book({account, symbol}), kMaxSymbolBytes));
     }
     std::string name;
     join_book_name({account, symbol}, name);
+    if (options_.symbol_case == SymbolCase::kUpper) convert_name_to_upper(name);
     return name;
   }
 
@@ -238,23 +294,41 @@ class BookTableParser {
   }
 
   [[nodiscard]] EventTime parse_optional_time(const TableRow& row, Column column) const {
-    const std::string_view text = get_field(row, column);
-    const std::optional<EventTime> time = text.empty() ? EventTime() : parse_time(text);
+    const std::optional<EventTime> time = parse_book_time(get_field(row, column), options_.date_layout);
     if (!time) throw_value_error(row, column, "a date or a time");
     return *time;
   }
 
-  [[nodiscard]] std::uint64_t parse_hash(const TableRow& row) const {
-    const std::string_view text = get_field(row, kLastEventColumn);
+  // Without the column, any event of the book may have used its position.
+  [[nodiscard]] EventTime parse_position_time(const TableRow& row, const EventTime& last_time) const {
+    if (fields_[kLastPositionTimeColumn] && get_field(row, kLastPositionTimeColumn) != kUnknownHistoryText) {
+      return parse_optional_time(row, kLastPositionTimeColumn);
+    }
+    return has_date(last_time) ? last_time : kUnknownHistoryMark;
+  }
+
+  // `text` is the field of `column`, or a part of it.
+  [[nodiscard]] std::uint64_t parse_hash(const TableRow& row, Column column, std::string_view text) const {
     std::uint64_t hash = 0;
     if (!text.empty() && (!text.starts_with(kHashPrefix) || text.size() != kHashPrefix.size() + 16 ||
                           std::from_chars(&text[kHashPrefix.size()], text.end(), hash, 16).ptr != text.end())) {
-      throw_value_error(row, kLastEventColumn, "0x and 16 hexadecimal digits");
+      throw_value_error(row, column, "0x and 16 hexadecimal digits");
     }
     return hash;
   }
 
+  [[nodiscard]] std::vector<std::uint64_t> parse_reversal_ids(const TableRow& row) const {
+    std::vector<std::uint64_t> ids;
+    for (std::string_view text = get_field(row, kReversalsColumn); !text.empty();) {
+      const std::string_view word = text.substr(0, text.find(' '));
+      text.remove_prefix(std::min(word.size() + 1, text.size()));
+      if (const std::uint64_t id = parse_hash(row, kReversalsColumn, word); id != 0) add_reversal_ids(ids, {&id, 1});
+    }
+    return ids;
+  }
+
   const Table& table_;
+  const BooksFileOptions& options_;
   std::array<std::optional<std::size_t>, kColumnCount> fields_;
 };
 
@@ -270,20 +344,18 @@ std::optional<std::size_t> find_ambiguous_row(std::span<const BookRow> books) {
   return std::nullopt;
 }
 
-std::vector<BookRow> parse_books_text(std::string_view text, SymbolCase symbol_case,
-                                      std::optional<char> decimal_separator,
-                                      std::span<const std::string> ignored_columns) {
+std::vector<BookRow> parse_books_text(std::string_view text, const BooksFileOptions& options) {
   const std::optional<Table> table =
       parse_table(text, [](std::string_view name) { return find_column(name) != kColumnCount; });
   if (!table) {
     throw InputError(fmt::format("{}; expected the columns [account,]symbol,position[,cash][,fees]",
                                  text.empty() ? "the file is empty" : "no header was found"));
   }
-  const BookTableParser parser(*table, ignored_columns);
+  const BookTableParser parser(*table, options);
   const bool is_closing_file = is_closing_text(text);
-  std::vector<BookRow> books = parser.parse_books(symbol_case, is_closing_file ? '.' : decimal_separator);
+  std::vector<BookRow> books = parser.parse_books(is_closing_file ? '.' : options.decimal_separator);
   // The first digit of a count can fit the rows before it.
-  if (parse_closing_header(text) == kBookCountColumn && !text.ends_with('\n')) {
+  if (count_closing_values(text) > kStateSize && !text.ends_with('\n')) {
     throw InputError("its last line has no line end, so it may be truncated; copy it again, or add the line end");
   }
   if (parser.has_book_count()) return books;
@@ -298,11 +370,9 @@ std::vector<BookRow> parse_books_text(std::string_view text, SymbolCase symbol_c
 
 }  // namespace
 
-std::vector<BookRow> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
-                                     std::optional<char> decimal_separator,
-                                     std::span<const std::string> ignored_columns) {
+std::vector<BookRow> read_books_file(const std::filesystem::path& path, const BooksFileOptions& options) {
   try {
-    return parse_books_text(read_text(path), symbol_case, decimal_separator, ignored_columns);
+    return parse_books_text(read_text(path), options);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
@@ -319,16 +389,6 @@ void adopt_composed_names(std::span<BookRow> books, std::span<const std::string>
   }
 }
 
-void merge_book_metadata(BookRow& book, const BookMetadata& later) {
-  if (const std::optional<Currency> currency = parse_currency(later.currency)) {
-    book.currency =
-        merge_currencies(parse_currency(book.currency).value_or(Currency()), *currency).value_or(*currency).get_text();
-  }
-  if (later.last_time.has_value()) book.last_time = later.last_time;
-  if (later.last_position_event_time.has_value()) book.last_position_event_time = later.last_position_event_time;
-  book.last_event_hash = merge_event_hashes(book.last_event_hash, later.last_event_hash);
-}
-
 // A file without books has no book_count, which tells it from one that has lost all its rows.
 std::string format_books_file(std::span<const BookRow> books) {
   if (books.empty()) return format_header(kSymbolColumn, kFeesColumn);
@@ -342,20 +402,21 @@ std::string format_books_file(std::span<const BookRow> books) {
       text += ',';
       append_decimal(text, book.state[index], kStateDecimals[index]);
     }
-    const std::string hash =
-        book.last_event_hash == 0 ? "" : fmt::format("{}{:016x}", kHashPrefix, book.last_event_hash);
-    fmt::format_to(std::back_inserter(text), ",{},{},{},{},{}\n", book.currency, format_time(book.last_time),
-                   format_time(book.last_position_event_time), hash, books.size());
+    std::vector<std::string> reversal_ids;
+    std::ranges::transform(book.reversal_ids, std::back_inserter(reversal_ids), format_hash);
+    fmt::format_to(std::back_inserter(text), ",{},{},{},{},{},{},{}\n", book.currency, format_book_time(book.last_time),
+                   format_book_time(book.last_position_event_time), format_hash(book.last_event_hash),
+                   format_hash(book.last_trade_hash), fmt::join(reversal_ids, " "), books.size());
   }
   return text;
 }
 
 bool is_closing_text(std::string_view text) {
-  const std::optional<Column> last_column = parse_closing_header(text);
-  if (!last_column || !text.ends_with('\n')) return false;
+  const std::size_t value_count = count_closing_values(text);
+  if (value_count == 0 || !text.ends_with('\n')) return false;
   for (std::size_t begin = text.find('\n') + 1; begin < text.size();) {
     const std::size_t end = text.find('\n', begin);
-    if (!has_closing_numbers(text.substr(begin, end - begin), *last_column)) return false;
+    if (!has_closing_numbers(text.substr(begin, end - begin), value_count)) return false;
     begin = end + 1;
   }
   return true;

@@ -11,27 +11,28 @@
 
 #include "replay/input/book_row.hpp"
 #include "replay/input/event.hpp"
-#include "replay/input/event_batch.hpp"
 #include "replay/schema/schema.hpp"
 
 namespace rankscan::replay {
 
-inline constexpr std::size_t kMaxBooksFileBytes = kMaxBookCount * 1024;
+inline constexpr std::size_t kMaxBooksFileBytes = kMaxBookCount * 2048;
 // In the order of AffineState.
 inline constexpr std::array<int, kStateSize> kStateDecimals{kQuantityDecimals, kMoneyDecimals, kMoneyDecimals};
 
-// The names are distinct. The formatting may vary as that of a trade file may, but each column must be known or be one
-// of `ignored_columns`. `decimal_separator` does not apply to a file that is as a replay has written it.
+struct BooksFileOptions {
+  SymbolCase symbol_case = SymbolCase::kDistinct;
+  std::optional<char> decimal_separator{};  // It does not apply to a file that is as a replay has written it.
+  std::optional<DateLayout> date_layout{};
+  std::vector<std::string> ignored_columns{};
+};
+
+// The names are distinct. The formatting may vary as that of a trade file may, but each column must be known or
+// ignored.
 [[nodiscard]] std::vector<BookRow> read_books_file(const std::filesystem::path& path,
-                                                   SymbolCase symbol_case = SymbolCase::kDistinct,
-                                                   std::optional<char> decimal_separator = std::nullopt,
-                                                   std::span<const std::string> ignored_columns = {});
+                                                   const BooksFileOptions& options = {});
 
 // Renames each book whose name `input_names` has only in the Unicode form NFC, which the reader of trades produces.
 void adopt_composed_names(std::span<BookRow> books, std::span<const std::string> input_names);
-
-// Updates what `book` records of its events, for those of a later input.
-void merge_book_metadata(BookRow& book, const BookMetadata& later);
 
 [[nodiscard]] std::string format_books_file(std::span<const BookRow> books);
 

@@ -97,6 +97,9 @@ void append_rows(EventBatch& target, const EventBatch& source, EventRange rows);
 // threads, so a later call may throw the error of an earlier batch.
 using BatchSink = std::function<void(EventBatch)>;
 
+// Returns whether any of the events is of interest.
+using EventFilter = std::function<bool(std::span<const Event>)>;
+
 struct BookMetadata {
   std::string currency;  // Empty if no row states it.
   // Of those events of the book that have a time.

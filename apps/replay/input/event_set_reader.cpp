@@ -12,7 +12,6 @@ class EventSetMetadata final : public StoredMetadata {
   explicit EventSetMetadata(const InputMetadata& metadata) : metadata_(metadata) {}
 
   [[nodiscard]] InputMetadata read_metadata() const override { return metadata_; }
-  [[nodiscard]] std::vector<BookMetadata> read_books() const override { return metadata_.books; }
 
  private:
   const InputMetadata& metadata_;

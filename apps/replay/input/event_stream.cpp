@@ -36,7 +36,7 @@ void EventReader::copy_events(EventRange range, const EventSink& sink) {
   }
 }
 
-void EventReader::copy_batches(EventRange range, const BatchSink& sink) {
+void EventReader::copy_batches(EventRange range, const BatchSink& sink, const EventFilter& filter) {
   while (range.begin < range.end) {
     const EventRange part{range.begin, std::min(range.end, range.begin + kMaxBatchEventCount)};
     EventBatch batch{.first_index = part.begin};
@@ -44,9 +44,10 @@ void EventReader::copy_batches(EventRange range, const BatchSink& sink) {
     copy_events(part, [&](std::span<const Event> events) {
       batch.events.insert(batch.events.end(), events.begin(), events.end());
     });
+    range.begin = part.end;
+    if (filter && !filter(batch.events)) continue;
     batch.annotations = read_annotations(part);
     sink(std::move(batch));
-    range.begin = part.end;
   }
 }
 
@@ -56,11 +57,6 @@ InputMetadata EventReader::read_metadata() const {
   metadata.book_names = get_summary().book_names;
   metadata.stored_fingerprint = get_summary().fingerprint;
   return metadata;
-}
-
-std::vector<BookMetadata> EventReader::read_book_metadata() const {
-  const StoredMetadata* const stored = get_stored_metadata();
-  return stored != nullptr ? stored->read_books() : std::vector<BookMetadata>();
 }
 
 }  // namespace rankscan::replay

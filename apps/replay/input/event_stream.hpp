@@ -64,15 +64,13 @@ class EventReader {
   // `range` must be within the events. Generated events and format versions 1 to 7 have no annotations.
   [[nodiscard]] virtual EventAnnotations read_annotations(EventRange /*range*/) { return {}; }
   [[nodiscard]] InputMetadata read_metadata() const;
-  // InputMetadata::books.
-  [[nodiscard]] std::vector<BookMetadata> read_book_metadata() const;
 
   // Reads ahead of the events of `plan` from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
 
   void copy_events(EventRange range, const EventSink& sink);
-  // Also passes their annotations.
-  void copy_batches(EventRange range, const BatchSink& sink);
+  // Also passes their annotations. If `filter` is set, it omits the batches without an event that passes it.
+  void copy_batches(EventRange range, const BatchSink& sink, const EventFilter& filter = {});
 
  private:
   [[nodiscard]] virtual std::span<const Event> read_valid_range(EventRange range) = 0;

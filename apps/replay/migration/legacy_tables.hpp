@@ -31,7 +31,6 @@ class LegacyMetadata final : public StoredMetadata {
 
   [[nodiscard]] InputMetadata read_metadata() const override;
   // A book has only the times and the currency that have one possible meaning.
-  [[nodiscard]] std::vector<BookMetadata> read_books() const override { return books_; }
 
  private:
   std::shared_ptr<File> file_;

@@ -9,12 +9,22 @@
 namespace rankscan::replay {
 namespace {
 
-const char* get_order_advice(RowOrder row_order) {
-  return row_order == RowOrder::kReverse
+const char* get_order_advice(const Schema& schema) {
+  if (schema.merges_by_time && schema.row_order != RowOrder::kReverse) {
+    return "--merge-by time needs the rows of each file in order, so sort them, or pass --row-order reverse if the "
+           "newest row is first";
+  }
+  return schema.row_order == RowOrder::kReverse
              ? "--row-order reverse needs the newest row of each file first, and the oldest file first"
              : "sort the rows, and give the files from the oldest to the newest without an overlap; pass --row-order "
                "reverse if the newest row is first, --row-order file if the events happened in the given order, or "
                "--merge-by time if the files are those of several venues";
+}
+
+// The last time before `time` that has its precision.
+EventTime get_preceding_time(EventTime time) {
+  if (!time.is_ambiguous()) time.nanoseconds -= time.precision_ns;
+  return time;
 }
 
 }  // namespace
@@ -30,6 +40,12 @@ std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::
   const EventAnnotations& annotations = batch.annotations;
   return hash_final_event(batch.events[index], annotations.times.empty() ? EventTime() : annotations.times[index],
                           annotations.keys.empty() ? std::string_view() : annotations.keys[index], name_hash);
+}
+
+std::uint64_t hash_keyed_trade(const Event& trade, std::string_view key) {
+  if (key.empty()) return 0;
+  const auto key_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key))));
+  return std::uint64_t{hash_trade_values(trade)} << 32U | std::max(1U, key_hash);
 }
 
 bool Reversals::follow_event(const EventTime& position_event_time) const noexcept {
@@ -49,7 +65,7 @@ void Reversals::add_reversals(const Reversals& later) noexcept {
 }
 
 std::string BookHistory::describe_conflict(BookConflict conflict, const RangeStart& later, std::string_view book_name,
-                                           std::string_view last_time_location, RowOrder row_order) const {
+                                           std::string_view last_time_location, const Schema& schema) const {
   const std::string book = describe_book(split_book_name(book_name));
   if (conflict == BookConflict::kCurrency) {
     return fmt::format("{} is in {}, but earlier in {}; a book has one currency, so replay each currency separately",
@@ -57,42 +73,95 @@ std::string BookHistory::describe_conflict(BookConflict conflict, const RangeSta
   }
   if (conflict == BookConflict::kReversal) {
     return fmt::format(
-        "the reversal of a trade in {} follows a split, dividend, financing event or close-out{}, whose effect may "
+        "the reversal of a trade in {} follows a split, dividend, financing event, close-out or fee settlement{}, "
+        "whose effect may "
         "depend on that trade; declare the trade's own time with the role original-time if it is later, or replay the "
         "trade's night again without it",
-        book, has_date(last_position_event_time) ? " of " + format_time(last_position_event_time) : "");
+        book, has_date(last_position_event_time) ? " until " + format_time(last_position_event_time) : "");
   }
   if (conflict == BookConflict::kSequenceNumber) {
     return fmt::format("the sequence number {} of {} is less than its previous one, {}; {}", later.sequence_number,
-                       book, last_sequence_number, get_order_advice(row_order));
+                       book, last_sequence_number, get_order_advice(schema));
   }
   if (compare_times(later.time, times.last) == TimeRelation::kUnknown) {
     return fmt::format(
         "the order of the time {} of {} and its previous one, {} ({}), is unknown; pass --date-order if the order of "
-        "day and month is open, write both as in 2031-03-14T16:00:00Z, or pass --row-order file if the rows are in "
-        "order",
-        format_time(later.time), book, format_time(times.last), last_time_location);
+        "day and month is open, or write both as in 2031-03-14T16:00:00Z{}",
+        format_time(later.time), book, format_time(times.last), last_time_location,
+        schema.merges_by_time ? "" : ", or pass --row-order file if the rows are in order");
   }
   return fmt::format(
       "the time {} of {} is earlier than its previous one, {} ({}); {}{}", format_time(later.time), book,
       format_time(times.last), last_time_location,
       later.time.base == TimeBase::kTimeOfDay ? "add a date column if the input spans several days, or " : "",
-      get_order_advice(row_order));
+      get_order_advice(schema));
+}
+
+// With RowOrder::kFile, the event can follow a trade that has a later time.
+void BookHistory::append_position_event(const EventTime& time) noexcept {
+  const TimeRelation relation = times.empty() || time == kUntimedEventMark ? TimeRelation::kEqual
+                                : times.is_comparable                      ? compare_times(time, times.last)
+                                                                           : TimeRelation::kUnknown;
+  last_position_event_time = relation == TimeRelation::kUnknown   ? kUntimedEventMark
+                             : relation == TimeRelation::kEarlier ? times.last
+                                                                  : time;
 }
 
 void BookHistory::append_range(const BookHistory& later) {
+  if (later.last_position_event_time.has_value()) append_position_event(later.last_position_event_time);
   if (times.add_span(later.times)) last_time_source = later.last_time_source;
   append_values(later.get_start(), later.last_sequence_number);
-  if (later.last_position_event_time.has_value()) last_position_event_time = later.last_position_event_time;
-  if (last_event_hash == 0) first_event_hash = later.first_event_hash;
-  last_event_hash = merge_event_hashes(last_event_hash, later.last_event_hash);
+  if (last_event_hash == 0) {
+    first_event_hash = later.first_event_hash;
+    begins_with_reversal = later.begins_with_reversal;
+  }
+  append_hashes(later.last_event_hash, later.last_trade_hash);
   position.append_range(later.position);
+  add_amendments(later.amendments);
+}
+
+void BookHistory::add_amendments(std::span<const AmendmentHistory> others) {
+  for (const AmendmentHistory& other : others) {
+    amendments.resize(1);
+    amendments.front().add_history(other);
+  }
 }
 
 void BookHistory::shift_source_files(std::uint32_t offset) noexcept {
   last_time_source.file_index += offset;
   if (reversals) reversals->source.file_index += offset;
   position.shift_source_files(offset);
+  for (AmendmentHistory& history : amendments) history.shift_source_files(offset);
+}
+
+BookHistory make_opening_history(const BookRow& book) {
+  return {.times = {book.last_time, book.last_time},
+          .currency = parse_currency(book.currency).value_or(Currency()),
+          .last_position_event_time = book.last_position_event_time,
+          .last_event_hash = book.last_event_hash,
+          .last_trade_hash = book.last_trade_hash};
+}
+
+void merge_book_history(BookRow& book, const BookHistory& later) {
+  BookHistory history = make_opening_history(book);
+  // The events that the opening file has not stated precede the first known one.
+  if (history.last_position_event_time == kUnknownHistoryMark && has_date(later.times.first)) {
+    history.last_position_event_time = get_preceding_time(later.times.first);
+  }
+  history.append_range(later);
+  TimeSpan& times = history.times;
+  for (const AmendmentHistory& amendments : later.amendments) {
+    const EventTime& time = amendments.row_times.last;
+    if (time.has_value() && (times.empty() || compare_times(time, times.last) != TimeRelation::kUnknown)) {
+      times.add_time(time);
+    }
+    add_reversal_ids(book.reversal_ids, amendments.reversal_ids);
+  }
+  book.currency = history.currency.get_text();
+  book.last_time = times.last;
+  book.last_position_event_time = history.last_position_event_time;
+  book.last_event_hash = history.last_event_hash;
+  book.last_trade_hash = history.last_trade_hash;
 }
 
 }  // namespace rankscan::replay

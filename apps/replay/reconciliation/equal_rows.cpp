@@ -7,6 +7,7 @@
 #include <set>
 
 #include "replay/hash.hpp"
+#include "replay/input/book_name.hpp"
 #include "replay/schema/calendar.hpp"
 #include "replay/schema/time_relation.hpp"
 
@@ -27,18 +28,39 @@ auto get_common_values(const Event& event, const EventTime& time, TimeResolution
                                      resolution == TimeResolution::kNone ? 0 : common_time};
 }
 
-// The rows of `uses` with the common values of its next one, whatever their times are.
+// The rows of `uses` with the common values of its next one. If the book has an account, that names its owner, and rows
+// with different times are different events.
 void check_owner_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
   const auto values = uses.peek_record()->values;
   const Row first = uses.take_record().row;
+  const bool has_account = !split_book_name(layout.books.get_names()[first.event.book]).account.empty();
+  std::map<std::int64_t, TimedRow> rows_by_time{{first.time.nanoseconds, {first.time, first.source}}};
+  const auto find_equal_time = [&](const Row& row) -> const SourceRow* {
+    if (!has_account || may_be_same_time(first.time, row.time)) return &first.source;
+    const auto next = rows_by_time.lower_bound(row.time.nanoseconds);
+    for (const auto entry : {next, next == rows_by_time.begin() ? rows_by_time.end() : std::prev(next)}) {
+      if (entry != rows_by_time.end() && may_be_same_time(entry->second.time, row.time)) return &entry->second.source;
+    }
+    rows_by_time.try_emplace(row.time.nanoseconds, TimedRow{row.time, row.source});
+    return nullptr;
+  };
+  std::set<std::string> keys{first.key};
   while (uses.peek_record() != nullptr && uses.peek_record()->values == values) {
     const Row row = uses.take_record().row;
-    if (!row.key.empty() && row.key == first.key) continue;  // The key join decides.
+    if (!row.key.empty() && keys.contains(row.key)) continue;  // The key join decides.
+    const SourceRow* const earlier = find_equal_time(row);
+    if (earlier == nullptr) {
+      keys.insert(row.key);
+      continue;
+    }
     errors.report_error(row.index, [&] {
       return fmt::format(
-          "{}: the row repeats an event of the whole position ({}), and a column may name two owners; "
-          "pass that column as --account-column or remove one row, or pass --single-owner if both rows apply",
-          layout.describe_row(row.source), layout.describe_row(first.source));
+          "{}: the row repeats an event of the whole position ({}), and {}, or pass --single-owner if both rows apply",
+          layout.describe_row(row.source), layout.describe_row(*earlier),
+          has_account
+              ? "no time distinguishes them. Another column may name two owners within the account; give it the "
+                "role account too or remove one row"
+              : "a column may name two owners; pass that column as --account-column or remove one row");
     });
   }
 }

@@ -16,8 +16,8 @@ namespace rankscan::replay {
 
 struct ValueComparison {
   enum class Kind : std::uint8_t {
-    // An event that depends on the position and equals an earlier one of its book, at any time and in any file. A
-    // column may name two owners.
+    // An event that depends on the position and equals an earlier one of its book, in any file. A column may name
+    // two owners.
     kOwners,
     // A split, dividend, financing event or close-out with a time that equals one of an earlier file, if the two have
     // no comparable keys.

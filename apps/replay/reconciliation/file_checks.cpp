@@ -50,7 +50,9 @@ void FileChecker::check_next_file(FileHistory history) {
     check_repeated_events(file);
     check_stored_overlap(file);
   }
+  check_reinstatements(file);
   nonempty_files_.push_back(file);
+  if (entry.is_opaque()) opaque_files_.push_back(file);
 }
 
 InputHistory FileChecker::summarize_files() const {
@@ -100,10 +102,9 @@ void FileChecker::check_name_order(std::size_t earlier_file, std::size_t file) c
   }
 }
 
-void FileChecker::check_stored_overlap(std::size_t file) {
+void FileChecker::check_stored_overlap(std::size_t file) const {
   const std::vector<LayoutFile>& files = layout_.files;
-  const std::optional<InputHistory>& stored = files[file].stored_history;
-  const bool is_opaque = stored && !stored->reveals_repetitions;
+  const bool is_opaque = files[file].is_opaque();
   for (const std::size_t earlier_file : is_opaque ? nonempty_files_ : opaque_files_) {
     const LayoutFile& opaque_file = files[is_opaque ? file : earlier_file];
     if (opaque_file.stored_history && !opaque_file.stored_history->has_declared_columns) {
@@ -122,7 +123,19 @@ void FileChecker::check_stored_overlap(std::size_t file) {
           opaque_file.path, files[file].path, files[earlier_file].path));
     }
   }
-  if (is_opaque) opaque_files_.push_back(file);
+}
+
+// Any trade with a key may restore one that the conversion of an earlier file has removed.
+void FileChecker::check_reinstatements(std::size_t file) const {
+  const LayoutFile& entry = layout_.files[file];
+  if (!layout_.schema.reinstates_cancelled_trades || entry.key_names.empty()) return;
+  for (const std::size_t earlier_file : opaque_files_) {
+    if (layout_.files[earlier_file].key_names.empty()) continue;
+    throw InputError(fmt::format(
+        "{} is already converted and lacks the keys of some of its rows, so a row of {} may reinstate a trade that it "
+        "has cancelled; convert the CSV files in one command",
+        layout_.files[earlier_file].path, entry.path));
+  }
 }
 
 // Different keys distinguish two files, unless they also have the same times of day: a copy may have altered its keys.

@@ -61,7 +61,8 @@ class FileChecker {
  private:
   void check_direction(std::size_t file) const;
   void check_name_order(std::size_t earlier_file, std::size_t file) const;
-  void check_stored_overlap(std::size_t file);
+  void check_stored_overlap(std::size_t file) const;
+  void check_reinstatements(std::size_t file) const;
   void check_repeated_events(std::size_t file);
 
   const InputLayout& layout_;

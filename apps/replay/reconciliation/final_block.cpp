@@ -45,6 +45,35 @@ void replace_kept_values(const FinalRows& selected, std::size_t column, TextValu
   values.texts = std::move(texts);
 }
 
+// The time of a reversal that equals that of its trade does not tell when the row was written.
+EventTime get_reversal_time(const PackedBatch& rows, std::uint32_t row) {
+  const EventTime time = rows.get_time(row);
+  return time == rows.find_amendment(row)->original_time ? EventTime() : time;
+}
+
+// `is_booked` is false if the reversal has removed its trade.
+AmendmentHistory summarize_reversal(const NumberedBlock& block, const PackedBatch& rows, std::uint32_t row,
+                                    bool is_booked) {
+  const Amendment& amendment = *rows.find_amendment(row);
+  const EventTime time = get_reversal_time(rows, row);
+  const BookedReversal reversal{make_reversal_id(rows.get_event(row), amendment, time),
+                                block.get_source_row(rows, row)};
+  const bool has_key = !amendment.referenced_key.empty();
+  AmendmentHistory history;
+  if (!is_booked && has_date(rows.get_time(row))) history.row_times.add_time(rows.get_time(row));
+  // Equal trades without keys may be reversed at different times.
+  if (!has_key && has_date(time)) return history;
+  history.reversal_ids = {reversal.id};
+  if (!is_booked) return history;
+  history.booked_reversals = {reversal};
+  if (!has_date(time)) history.least_untimed_reversal = reversal;
+  if (has_key && has_date(amendment.original_time)) {
+    history.last_original_time = amendment.original_time;
+    history.last_original_source = reversal.source;
+  }
+  return history;
+}
+
 // What a row must have in order to continue its book.
 struct OrderValues {
   std::int64_t nanoseconds = 0;
@@ -75,8 +104,8 @@ class BlockSummarizer {
         layout_(block.rows.get_layout()),
         earlier_books_(earlier_books),
         // The order within a stored input has been settled, and its history is compared with the earlier files.
-        checks_order_(layout_.schema.row_order != RowOrder::kFile &&
-                      !layout_.files[block.rows.get_entry().file_index].stored_history),
+        order_check_(layout_.files[block.rows.get_entry().file_index].stored_history ? OrderCheck::kNone
+                                                                                     : get_order_check(layout_.schema)),
         slots_(layout_.books.get_names().size()) {
     const std::size_t book_count = block.rows.get_entry().summary.book_count;
     result_.books.reserve(book_count);
@@ -93,6 +122,7 @@ class BlockSummarizer {
       rows.unpack_column(&PackedBatch::Columns::sequence_numbers, selection, sequence_numbers_);
       rows.unpack_column(&PackedBatch::Columns::currencies, selection, currencies_);
       if (!append_events(batch)) return std::move(result_);
+      summarize_amendments(batch);
       finish_books(batch);
       summarize_file(batch);
       hash_events();
@@ -121,6 +151,14 @@ class BlockSummarizer {
     std::uint32_t last_appended = kNoEvent;
     std::uint32_t last_trade = kNoEvent;  // Of the appended ones.
     bool can_skip = false;                // `last_values` are those that the history has got, or would have.
+  };
+
+  // A row that may determine the hashes of its book.
+  struct HashedEvent {
+    std::uint32_t row = 0;
+    std::size_t slot = 0;
+    Event event;
+    bool is_booked = true;
   };
 
   std::size_t find_slot(std::uint32_t book) {
@@ -253,13 +291,12 @@ class BlockSummarizer {
     }
     BookHistory& history = result_.books[slot].history;
     const RangeStart start{time, values.sequence_number, currency, reversal ? &*reversal : nullptr};
-    if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone) {
+    if (const BookConflict conflict = history.find_conflict(start, order_check_); conflict != BookConflict::kNone) {
       const std::uint64_t row_index = block_.rows.get_entry().rows.begin + batch.entry.first_row + row;
       result_.error.report_error({row_index, ErrorPosition::Check::kHistory}, [&] {
-        return fmt::format(
-            "{}: {}", layout_.describe_row(source),
-            history.describe_conflict(conflict, start, layout_.books.get_names()[event.book],
-                                      layout_.describe_row(history.last_time_source), layout_.schema.row_order));
+        return fmt::format("{}: {}", layout_.describe_row(source),
+                           history.describe_conflict(conflict, start, layout_.books.get_names()[event.book],
+                                                     layout_.describe_row(history.last_time_source), layout_.schema));
       });
       return false;
     }
@@ -283,34 +320,65 @@ class BlockSummarizer {
     return true;
   }
 
-  // The time of a reversal that equals that of its trade does not tell when the row was written.
   static EventTime get_order_time(const Batch& batch, std::uint32_t row, const FinalRows::EditedEvent* edited) {
-    const EventTime time = batch.rows.get_time(row);
     const bool is_reversal = edited != nullptr && edited->replacement == nullptr;
-    return is_reversal && time == batch.rows.find_amendment(row)->original_time ? EventTime() : time;
+    return is_reversal ? get_reversal_time(batch.rows, row) : batch.rows.get_time(row);
+  }
+
+  void summarize_amendments(const Batch& batch) {
+    const PackedBatch& rows = batch.rows;
+    for (const std::uint32_t row : batch.selected.special_rows) {
+      const RowAction action = rows.get_action(row);
+      if (action != RowAction::kReverse && (action != RowAction::kBook || !has_date(rows.get_time(row)))) continue;
+      const Event event = block_.rows.get_event(rows, row);
+      const std::size_t slot = find_slot(event.book);
+      AmendmentHistory history;
+      if (action == RowAction::kBook) {
+        history.row_times.add_time(rows.get_time(row));
+      } else {
+        const bool is_booked = std::ranges::binary_search(batch.selected.event_rows, row);
+        history = summarize_reversal(block_.rows, rows, row, is_booked);
+        // The book gets the hashes that it would have if the trade were of an earlier night.
+        if (!is_booked) hashed_events_.push_back({row, slot, reverse_trade(event), false});
+      }
+      result_.books[slot].history.add_amendments({&history, 1});
+    }
   }
 
   void finish_books(const Batch& batch) {
-    const PackedBatch& rows = batch.rows;
+    const bool has_unbooked_reversal = !hashed_events_.empty();
     for (const std::size_t slot : batch_slots_) {
-      BookHistory& history = result_.books[slot].history;
       const BookEvents book = std::exchange(book_events_[slot], {});
-      const auto hash_event_at = [&](std::uint32_t index) {
-        const std::uint32_t row = batch.selected.event_rows[index];
-        return hash_final_event(columns_.get_events()[index], rows.get_time(row), rows.get_key(row, key_buffer_),
-                                name_hashes_[slot]);
+      const auto add_event = [&](std::uint32_t index) {
+        hashed_events_.push_back({batch.selected.event_rows[index], slot, columns_.get_events()[index]});
       };
-      const std::uint32_t first_row = batch.selected.event_rows[book.first];
-      if (history.last_event_hash == 0 && (rows.has_key(first_row) || has_date(rows.get_time(first_row)))) {
-        history.first_event_hash = hash_event_at(book.first);
+      if (result_.books[slot].history.last_event_hash == 0 && book.first < std::min(book.last_trade, book.last)) {
+        add_event(book.first);
       }
-      const std::uint64_t event_hash = hash_event_at(book.last);
-      const std::uint64_t trade_hash = book.last_trade == book.last  ? event_hash
-                                       : book.last_trade != kNoEvent ? hash_event_at(book.last_trade)
-                                                                     : 0;
-      history.last_event_hash = merge_event_hashes(history.last_event_hash, trade_hash << 32U | event_hash);
+      if (book.last_trade < book.last) add_event(book.last_trade);
+      add_event(book.last);
     }
+    if (has_unbooked_reversal) std::ranges::sort(hashed_events_, {}, &HashedEvent::row);
+    for (const HashedEvent& event : hashed_events_) append_hashes(batch.rows, event);
+    hashed_events_.clear();
     batch_slots_.clear();
+  }
+
+  void append_hashes(const PackedBatch& rows, const HashedEvent& hashed) {
+    const auto& [row, slot, event, is_booked] = hashed;
+    BookHistory& history = result_.books[slot].history;
+    const EventTime time = rows.get_time(row);
+    const std::string_view key = rows.get_key(row, key_buffer_);
+    const std::uint32_t hash = hash_final_event(event, time, key, name_hashes_[slot]);
+    if (history.last_event_hash == 0) {
+      history.first_event_hash = !key.empty() || has_date(time) ? hash : 0;
+      history.begins_with_reversal = is_booked && rows.get_action(row) == RowAction::kReverse;
+    }
+    if (event.kind == EventKind::kTrade) {
+      history.append_hashes(std::uint64_t{hash} << 32U | hash, hash_keyed_trade(event, key));
+    } else {
+      history.append_hashes(hash, 0);
+    }
   }
 
   void summarize_file(const Batch& batch) {
@@ -340,13 +408,14 @@ class BlockSummarizer {
   const EditedBlock& block_;
   const InputLayout& layout_;
   std::span<const BookHistory> earlier_books_;
-  bool checks_order_;
+  OrderCheck order_check_;
   BlockHistory result_;
   std::vector<std::uint32_t> slots_;        // By book: 1 + its index in result_.books, or 0.
   std::vector<std::uint64_t> name_hashes_;  // As result_.books.
   std::vector<BookEvents> book_events_;     // Likewise.
   // Of the current batch.
   std::vector<std::size_t> batch_slots_;
+  std::vector<HashedEvent> hashed_events_;
   EventColumns columns_;  // Of its annotations, only the nanoseconds.
   IntegerColumn sequence_numbers_;
   IntegerColumn currencies_;

@@ -33,7 +33,7 @@ BookScanner::BookScanner(const InputLayout& layout, BookPartition partition, std
     : layout_(layout),
       partition_(partition),
       accepted_blocks_(accepted_blocks),
-      checks_order_(layout.schema.row_order != RowOrder::kFile),
+      order_check_(get_order_check(layout.schema)),
       result_{.end_block = end_block} {
   for (std::size_t book = partition.index; book < layout.books.get_names().size(); book += partition.count) {
     result_.books.push_back({static_cast<std::uint32_t>(book), {}});
@@ -45,8 +45,8 @@ void BookScanner::append_range(const BookRange& range) {
   const std::size_t file = layout_.blocks[range.block_index].file_index;
   begin_files(file + 1);
   BookHistory& earlier = result_.books[range.book.book / partition_.count].history;
-  const bool checks_order = checks_order_ && !layout_.files[file].stored_history;
-  if (earlier.find_conflict(range.book.history.get_start(), checks_order) != BookConflict::kNone &&
+  const OrderCheck order_check = layout_.files[file].stored_history ? OrderCheck::kNone : order_check_;
+  if (earlier.find_conflict(range.book.history.get_start(), order_check) != BookConflict::kNone &&
       !accepted_blocks_.contains(range.block_index)) {
     result_.end_block = range.block_index;
   } else {
@@ -63,7 +63,7 @@ ScanResult BookScanner::finish_scan() {
 void BookScanner::begin_files(std::size_t file_count) {
   for (; begun_file_count_ < file_count; ++begun_file_count_) {
     if (layout_.schema.merges_by_time) {  // The files do not follow each other, so each is checked alone.
-      for (IndexedHistory& book : result_.books) book.history = {};
+      for (IndexedHistory& book : result_.books) book.history = {.amendments = std::move(book.history.amendments)};
     }
     const std::optional<InputHistory>& stored = layout_.files[begun_file_count_].stored_history;
     if (stored) append_stored_history(begun_file_count_, *stored);
@@ -75,10 +75,10 @@ void BookScanner::append_stored_history(std::size_t file_index, const InputHisto
   for (std::size_t entry = 0; entry < stored.books.size(); ++entry) {
     const std::uint32_t book = stored.books[entry].book;
     if (book % partition_.count != partition_.index) continue;
-    const BookHistory& history = stored.books[entry].history;
+    BookHistory history = stored.books[entry].history;
     BookHistory& earlier = result_.books[book / partition_.count].history;
     const ErrorPosition position = get_start_position(layout_, file_index, entry);
-    const BookConflict conflict = earlier.find_conflict(history.get_start(), checks_order_);
+    const BookConflict conflict = earlier.find_conflict(history.get_start(), order_check_);
     // A later cancellation would take a stored reversal for the trade with that key.
     if (history.reversals && layout_.files.size() > 1) {
       result_.error.report_error(position, [&] {
@@ -89,12 +89,13 @@ void BookScanner::append_stored_history(std::size_t file_index, const InputHisto
       });
     } else if (conflict != BookConflict::kNone) {
       result_.error.report_error(position, [&] {
-        return fmt::format(
-            "{}: {}", path,
-            earlier.describe_conflict(conflict, history.get_start(), layout_.books.get_names()[book],
-                                      layout_.describe_row(earlier.last_time_source), layout_.schema.row_order));
+        return fmt::format("{}: {}", path,
+                           earlier.describe_conflict(conflict, history.get_start(), layout_.books.get_names()[book],
+                                                     layout_.describe_row(earlier.last_time_source), layout_.schema));
       });
     } else {
+      // Its rows follow, and add their times in order. Those of an earlier release have none.
+      if (stored.has_declared_columns) history.times = {};
       earlier.append_range(history);
     }
   }

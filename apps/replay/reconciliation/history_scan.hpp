@@ -66,7 +66,7 @@ class BookScanner {
   const InputLayout& layout_;
   BookPartition partition_;
   const std::set<std::size_t>& accepted_blocks_;
-  bool checks_order_;
+  OrderCheck order_check_;
   std::size_t begun_file_count_ = 0;
   ScanResult result_;  // Book b is at b / partition_.count.
 };

@@ -10,9 +10,52 @@
 namespace rankscan::replay {
 namespace {
 
-// Each block is an InputHistory with some of the books. A change of those fields needs another name.
-constexpr const char* kAttachmentName = "book-histories-1";
+// A change of an attachment's fields needs another name. Release 0.4.0 has only the first, and ignores the second.
+constexpr const char* kBaseAttachmentName = "book-histories-1";
+constexpr const char* kAddedAttachmentName = "book-amendments-1";
 constexpr std::size_t kBlockBookCount = 1024;
+
+struct BaseEntry : IndexedHistory {
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.book), BookHistory::get_base_fields(self.history));
+  }
+};
+
+struct AddedEntry : IndexedHistory {
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.book), BookHistory::get_added_fields(self.history));
+  }
+};
+
+// A block of the first attachment. That of the second is a vector of AddedEntry for the same books.
+struct BaseBlock {
+  std::vector<BaseEntry> books;
+  RowTimes row_times;
+  bool reveals_repetitions = false;
+  bool has_declared_columns = false;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.books, self.row_times, self.reveals_repetitions, self.has_declared_columns);
+  }
+};
+
+[[noreturn]] void throw_corrupt_history() {
+  throw InputError("the stored history of the books is corrupt; copy or convert the input again");
+}
+
+void load_added_fields(BlockList blocks, std::span<IndexedHistory> books) {
+  while (blocks.has_next_block()) {
+    std::optional<std::vector<AddedEntry>> entries = decode_fields<std::vector<AddedEntry>>(blocks.read_next_block());
+    if (!entries) throw_corrupt_history();
+    for (const AddedEntry& entry : *entries) {
+      if (books.empty() || books.front().book != entry.book || entry.history.amendments.size() > 1) {
+        throw_corrupt_history();
+      }
+      BookHistory::get_added_fields(books.front().history) = BookHistory::get_added_fields(entry.history);
+      books = books.subspan(1);
+    }
+  }
+}
 
 InputHistory derive_input_history(const InputMetadata& metadata) {
   InputHistory history;
@@ -33,35 +76,41 @@ InputHistory derive_input_history(const InputMetadata& metadata) {
 
 void store_input_history(const InputHistory& history, InputMetadata& metadata) {
   metadata.books.resize(metadata.book_names.size());
-  BlockList& attachment = metadata.attachments[kAttachmentName];
-  InputHistory block{{}, history.row_times, history.reveals_repetitions, history.has_declared_columns};
+  BaseBlock block{{}, history.row_times, history.reveals_repetitions, history.has_declared_columns};
+  std::vector<AddedEntry> added_entries;
+  const auto append_blocks = [&] {
+    metadata.attachments[kBaseAttachmentName].append_block(encode_fields(block));
+    metadata.attachments[kAddedAttachmentName].append_block(encode_fields(added_entries));
+    block.books.clear();
+    added_entries.clear();
+  };
   for (const IndexedHistory& entry : history.books) {
     const BookHistory& book = entry.history;
     metadata.books[entry.book] = {std::string(book.currency.get_text()), book.times.first, book.times.last,
                                   book.last_position_event_time, book.last_event_hash};
-    if (block.books.size() == kBlockBookCount) {
-      attachment.append_block(encode_fields(block));
-      block.books.clear();
-    }
-    block.books.push_back(entry);
+    if (block.books.size() == kBlockBookCount) append_blocks();
+    block.books.push_back({entry});
+    added_entries.push_back({entry});
   }
-  attachment.append_block(encode_fields(block));
+  append_blocks();
 }
 
 InputHistory load_input_history(const InputMetadata& metadata) {
-  const auto attachment = metadata.attachments.find(kAttachmentName);
+  const auto attachment = metadata.attachments.find(kBaseAttachmentName);
   if (attachment == metadata.attachments.end()) return derive_input_history(metadata);
   const auto has_valid_book = [&](const IndexedHistory& entry) { return entry.book < metadata.book_names.size(); };
   InputHistory history;
+  history.books.reserve(metadata.book_names.size());
   for (BlockList blocks = attachment->second; blocks.has_next_block();) {
-    std::optional<InputHistory> block = decode_fields<InputHistory>(blocks.read_next_block());
-    if (!block || !std::ranges::all_of(block->books, has_valid_book)) {
-      throw InputError("the stored history of the books is corrupt; copy or convert the input again");
-    }
+    std::optional<BaseBlock> block = decode_fields<BaseBlock>(blocks.read_next_block());
+    if (!block || !std::ranges::all_of(block->books, has_valid_book)) throw_corrupt_history();
     std::ranges::move(block->books, std::back_inserter(history.books));
     history.row_times = block->row_times;
     history.reveals_repetitions = block->reveals_repetitions;
     history.has_declared_columns = block->has_declared_columns;
+  }
+  if (const auto added = metadata.attachments.find(kAddedAttachmentName); added != metadata.attachments.end()) {
+    load_added_fields(added->second, history.books);
   }
   return history;
 }

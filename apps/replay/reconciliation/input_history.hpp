@@ -50,9 +50,9 @@ struct InputHistory {
   }
 };
 
-// Sets metadata.books and adds an attachment.
+// Sets metadata.books and adds attachments.
 void store_input_history(const InputHistory& history, InputMetadata& metadata);
-// For an input without that attachment, it has only what metadata.books states. Throws InputError.
+// For an input without those attachments, it has only what metadata.books states. Throws InputError.
 [[nodiscard]] InputHistory load_input_history(const InputMetadata& metadata);
 
 // For messages: "day.csv: line 7".

@@ -30,6 +30,8 @@ struct LayoutFile {
   bool is_complete = false;      // All its rows have been read.
 
   [[nodiscard]] bool has_rows() const noexcept { return first_block != end_block; }
+  // Whether it is a stored input that may lack the keys of some of its rows.
+  [[nodiscard]] bool is_opaque() const noexcept { return stored_history && !stored_history->reveals_repetitions; }
 };
 
 struct LayoutBlock {

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <map>
 #include <set>
 #include <tuple>
 
 #include "replay/hash.hpp"
+#include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
@@ -38,16 +40,32 @@ bool has_equal_values(const Row& left, const Row& right) {
           compare_times(left.time, right.time) == TimeRelation::kEqual);
 }
 
-// Returns the name of a value that `cancellation` states and `trade` does not have, or nullptr.
-const char* find_different_value(const Row& cancellation, const Event& trade) {
+bool matches_cancelled_payment(const StatedPayment& payment, const Event& trade) {
+  const Int128 gross_payment = Int128{trade.quantity} * trade.price;
+  return payment.matches_payment(gross_payment) || payment.matches_payment(-gross_payment);
+}
+
+// Returns the name of a value that `cancellation` states and `trade`, a trade or a correction, does not have, or
+// nullptr. Feeds repeat a fee, negate it or write 0.
+const char* find_different_value(const Row& cancellation, const Row& trade_row, BookName trade_book) {
   const Event& event = cancellation.event;
+  const Event& trade = trade_row.event;
   const Amendment& stated = cancellation.amendment;
   if (stated.has_book && event.book != trade.book) return "book";
+  if (!stated.account.empty() && stated.account != trade_book.account) return "account";
+  if (!stated.symbol.empty() && stated.symbol != trade_book.symbol) return "symbol";
   if (stated.has_quantity && std::abs(event.quantity) != std::abs(trade.quantity)) return "quantity";
-  if (stated.has_side && (event.kind != trade.kind || (stated.has_quantity && event.quantity != trade.quantity))) {
+  if (stated.has_side &&
+      (event.kind != trade.kind || (trade.quantity != 0 && stated.is_sale != (trade.quantity < 0)))) {
     return "side";
   }
-  return stated.has_price && event.price != trade.price ? "price" : nullptr;
+  if (stated.has_price && event.price != trade.price) return "price";
+  if (!merge_currencies(cancellation.currency, trade_row.currency)) return "currency";
+  if (event.declared_fee != 0 && trade.fee_kind == FeeKind::kDeclared &&
+      std::abs(event.declared_fee) != std::abs(trade.declared_fee)) {
+    return "fee";
+  }
+  return stated.payment && !matches_cancelled_payment(*stated.payment, trade) ? "amount" : nullptr;
 }
 
 // Gives rows in memory the interface of a sorter.
@@ -71,7 +89,8 @@ class KeyJoin {
         output_(output),
         policy_(layout.schema.duplicate_policy),
         reinstates_(layout.schema.reinstates_cancelled_trades),
-        has_global_keys_(layout.schema.has_global_keys()) {}
+        has_global_keys_(layout.schema.has_global_keys()),
+        first_opaque_file_(std::ranges::find_if(layout.files, &LayoutFile::is_opaque) - layout.files.begin()) {}
 
   JoinSummary resolve_keys(ExternalSorter<KeyUse>& uses) {
     SpellingCheck spellings(layout_);
@@ -126,9 +145,27 @@ class KeyJoin {
     });
   }
 
-  void add_edit(const Row& row, RowEdit::Kind kind) {
-    output_.add_edit({row.index, kind});
-    if (kind == RowEdit::Kind::kReverse) ++summary_.counts.reversal_count;
+  [[nodiscard]] BookName get_book_name(const Row& row) const {
+    return split_book_name(layout_.books.get_names()[row.event.book]);
+  }
+
+  void remove_row(const Row& row) { output_.add_edit({row.index, RowEdit::Kind::kRemove}); }
+
+  // For a reversal whose trade is not in the input.
+  void book_reversal(const Row& row) {
+    output_.add_edit({row.index, RowEdit::Kind::kReverse});
+    ++summary_.counts.reversal_count;
+    const std::string& key = row.amendment.referenced_key;
+    if (row.event.fee_kind == FeeKind::kDeclared && !row.amendment.has_fee) {
+      refuse_row(row, key, nullptr,
+                 "the reversal has no fee, and its trade is not in the input; state the fee of that trade, even if it "
+                 "is 0");
+    } else if (!key.empty() && first_opaque_file_ < row.file_index) {
+      refuse_row(row, key, nullptr,
+                 "the reversal refers to the key {key}, and {0} is already converted and lacks the keys of some of its "
+                 "rows, so it may have cancelled or corrected that trade; convert the CSV files in one command",
+                 fmt::string_view(layout_.files[first_opaque_file_].path));
+    }
   }
 
   void add_trade_row(TradeRow&& row) {
@@ -147,7 +184,7 @@ class KeyJoin {
     const std::string key = uses.peek_record()->get_key();
     const std::uint32_t scope = uses.peek_record()->scope;
     if (key.empty()) {
-      add_edit(uses.take_record().row, RowEdit::Kind::kReverse);
+      book_reversal(uses.take_record().row);
       return;
     }
     std::array<KeyState, 2> states;  // An undeclared key has one for each side.
@@ -227,7 +264,7 @@ class KeyJoin {
     const std::string key = row.amendment.referenced_key;
     if (row.amendment.is_omitted && (!state.definition || state.is_reversed)) return;
     if (!state.definition && row.action == RowAction::kReverse) {
-      add_edit(row, RowEdit::Kind::kReverse);
+      book_reversal(row);
       state = {std::move(row), true};
       return;
     }
@@ -291,7 +328,8 @@ class KeyJoin {
     const Row first = rows.take_record().row;
     TradeState state{first};
     auto latest_identity = get_identity(first);
-    std::set<decltype(latest_identity)> applied_rows;  // After the first, and only for DuplicatePolicy::kSkip.
+    // After the first, with their files. Without DuplicatePolicy::kSkip, only the corrections.
+    std::map<decltype(latest_identity), std::uint32_t> applied_rows;
     std::optional<Row> outdated_repetition;  // The last row so far, if it repeats another row than the latest.
     while (rows.peek_record() != nullptr && rows.peek_record()->trade_index == first.index) {
       Row row = rows.take_record().row;
@@ -299,13 +337,17 @@ class KeyJoin {
       const bool repeats_trade = has_equal_values(row, state.trade);
       outdated_repetition.reset();
       if (policy_ == DuplicatePolicy::kSkip &&
-          (repeats_trade || has_equal_values(row, first) || !applied_rows.insert(identity).second)) {
+          (repeats_trade || has_equal_values(row, first) || !applied_rows.emplace(identity, row.file_index).second)) {
         ++summary_.counts.duplicate_count;
-        if (row.action == RowAction::kBook) add_edit(row, RowEdit::Kind::kRemove);
+        if (row.action == RowAction::kBook) remove_row(row);
         if (repeats_trade ? state.latest.index != state.trade.index : identity != latest_identity) {
           outdated_repetition = std::move(row);
         }
         continue;
+      }
+      if (policy_ == DuplicatePolicy::kRefuse && row.action == RowAction::kCorrect) {
+        const auto [entry, is_new] = applied_rows.emplace(identity, row.file_index);
+        if (!is_new && identity != latest_identity) check_repeated_correction(row, entry->second, state.latest);
       }
       latest_identity = std::move(identity);
       if (row.amendment.is_omitted && state.is_cancelled()) continue;
@@ -326,6 +368,15 @@ class KeyJoin {
     finish_trade(std::move(state));
   }
 
+  // A trade may be corrected back to earlier values, but such a row is no older than the correction that it undoes.
+  void check_repeated_correction(const Row& row, std::uint32_t first_file_index, const Row& latest) {
+    if (row.file_index == first_file_index && may_be_same_time(row.time, latest.time)) return;
+    refuse_row(
+        row, row.amendment.referenced_key, &latest,
+        "the correction repeats an earlier one of the trade {key}, and would undo a later amendment ({earlier}); "
+        "remove the row, or pass --duplicates skip if the files overlap, or --duplicates keep if it applies");
+  }
+
   void apply_amendment(Row&& row, TradeState& state) {
     if (state.is_cancelled()) --summary_.counts.cancellation_count;
     ++(row.action == RowAction::kCorrect ? summary_.counts.correction_count : summary_.counts.cancellation_count);
@@ -340,7 +391,7 @@ class KeyJoin {
     const bool is_new = state.is_cancelled() &&
                         (keeps || row.file_index == state.latest.file_index || !has_equal_values(row, state.trade));
     if (is_new && reinstates_) {
-      add_edit(row, RowEdit::Kind::kRemove);
+      remove_row(row);
       row.action = RowAction::kCorrect;
       row.amendment.referenced_key = row.key;
       row.amendment.has_fee = true;  // As for any trade, a null fee is 0.
@@ -358,7 +409,7 @@ class KeyJoin {
     if (state.latest.action == RowAction::kCorrect) {
       output_.add_edit({state.trade.index, RowEdit::Kind::kReplace, {std::move(state.latest)}});
     } else if (state.is_cancelled()) {
-      add_edit(state.trade, RowEdit::Kind::kRemove);
+      remove_row(state.trade);
     }
   }
 
@@ -390,10 +441,14 @@ class KeyJoin {
       return false;
     }
     const char* value_name = nullptr;
-    if (row.action == RowAction::kCorrect) {
+    if (has_date(row.amendment.original_time) && has_date(trade.time) &&
+        !may_be_same_time(row.amendment.original_time, trade.time) &&
+        !may_be_same_time(row.amendment.original_time, latest.time)) {
+      value_name = "original time";
+    } else if (row.action == RowAction::kCorrect) {
       value_name = row.event.kind != trade.event.kind ? "kind of event" : nullptr;
-    } else if (find_different_value(row, trade.event) != nullptr) {
-      value_name = find_different_value(row, latest.event);
+    } else if (find_different_value(row, trade, get_book_name(trade)) != nullptr) {
+      value_name = find_different_value(row, latest, get_book_name(latest));
     }
     if (value_name != nullptr) {
       refuse_row(row, key, &latest, "the {row} has another {} than the trade with the key {key} ({earlier})",
@@ -407,6 +462,7 @@ class KeyJoin {
   DuplicatePolicy policy_;
   bool reinstates_;
   bool has_global_keys_;
+  std::size_t first_opaque_file_;  // Or the file count.
   JoinSummary summary_;
   // The rows of the current key's trades, while no other key can add to them and they are few.
   bool keeps_trade_rows_ = false;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/reconciliation/book_numbering.hpp"
 #include "replay/reconciliation/input_history.hpp"
+#include "replay/reconciliation/override_scope.hpp"
 #include "replay/schema/time_text.hpp"
 
 namespace rankscan::replay {
@@ -45,11 +47,20 @@ class OpeningChecker {
     match_names();
     if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_input();
     for (const auto& [book, history] : history_.books) check_continuation(book, history);
-    if (!adjoining_name_hashes_.empty()) read_batches_([&](const EventBatch& batch) { check_adjoining_events(batch); });
+    if (!searched_books_.empty()) {
+      read_batches_(std::bind_front(&OpeningChecker::check_repeated_events, this),
+                    std::bind_front(&OpeningChecker::may_repeat_event, this));
+    }
     check_amounts();
   }
 
  private:
+  // What the events of a book are compared with.
+  struct SearchedBook {
+    std::uint64_t last_trade_hash = 0;       // Or 0.
+    std::optional<std::uint64_t> name_hash;  // Set if the times do not exclude the events of BookRow::last_event_hash.
+  };
+
   void match_names() {
     std::vector<std::string> names;
     std::ranges::transform(opening_, std::back_inserter(names), &BookRow::name);
@@ -96,60 +107,136 @@ class OpeningChecker {
     }
   }
 
+  [[noreturn]] void refuse_row(const SourceRow& source, std::string_view message) const {
+    throw InputError(fmt::format("{}: {}", describe_source_row(source, input_.source_files), message));
+  }
+
   void check_continuation(std::uint32_t book, const BookHistory& history) {
     const BookRow* const row = opening_rows_[book];
-    const std::string reversal_location =
-        history.reversals ? describe_source_row(history.reversals->source, input_.source_files) + ": " : "";
-    if (row == nullptr) {
-      if (history.reversals && history.reversals->names_trade) {
-        throw InputError(
-            fmt::format("{}the reversed trade is not in the input, and {} has no opening book; pass --opening "
-                        "with the books that have the trade",
-                        reversal_location, describe_input_book(book)));
-      }
-      return;
-    }
-    const BookHistory earlier{.times = {row->last_time, row->last_time},
-                              .currency = parse_currency(row->currency).value_or(Currency()),
-                              .last_position_event_time = row->last_position_event_time};
+    if (row == nullptr) return check_new_book(book, history);
     const bool has_dates = has_date(row->last_time) && has_date(history.times.first);
     const bool checks_order = has_dates && schema_.row_order != RowOrder::kFile;
     const TimeRelation relation =
         has_dates ? compare_deliveries(history.times.first, row->last_time) : TimeRelation::kLater;
     // An equal time may be that of the day's next batch, or of another delivery. The hashes of the last events can
     // reveal the latter if the times have one form, but cannot exclude it, so a next batch needs an option.
-    const bool has_comparable_hashes = relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&
-                                       row->last_event_hash < kInputHashMark && history.first_event_hash != 0 &&
-                                       history.times.first.nanoseconds == row->last_time.nanoseconds;
+    const bool has_hashes = read_batches_ && row->last_event_hash != 0 && row->last_event_hash < kInputHashMark &&
+                            history.first_event_hash != 0;
+    const bool has_comparable_hashes =
+        has_hashes && relation == TimeRelation::kEqual && history.times.first.nanoseconds == row->last_time.nanoseconds;
     const bool keeps_duplicates = schema_.duplicate_policy == DuplicatePolicy::kKeep;
     if (checks_order && (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) &&
         !(has_comparable_hashes && keeps_duplicates)) {
-      throw InputError(
-          fmt::format("{} has events until {}, and its trades begin at {}, so some may be applied twice; open with the "
-                      "books of the night before, or pass --row-order file{} if the opening books have none of these "
-                      "trades",
-                      describe_input_book(book), format_time(row->last_time), format_time(history.times.first),
-                      has_comparable_hashes ? " or --duplicates keep" : ""));
+      refuse_overlap(book, history.times.first, has_comparable_hashes);
     }
-    if (has_comparable_hashes && !keeps_duplicates) {
-      adjoining_name_hashes_.resize(input_.book_names.size());
-      adjoining_name_hashes_[book] = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
+    if (!keeps_duplicates && has_hashes && relation != TimeRelation::kLater) {
+      add_searched_book(book).name_hash = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
     }
-    const BookConflict conflict = earlier.find_conflict(history.get_start(), checks_order);
-    if (conflict != BookConflict::kNone) {
-      throw InputError((conflict == BookConflict::kReversal ? reversal_location : "") +
-                       earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book],
-                                                 "the opening books", RowOrder::kAscending));
+    if (!keeps_duplicates && read_batches_ && row->last_trade_hash != 0 && !input_.key_column_names.empty() &&
+        history.last_event_hash >> 32U != 0) {
+      add_searched_book(book).last_trade_hash = row->last_trade_hash;
     }
+    check_conflicts(book, history, checks_order ? OrderCheck::kTimes : OrderCheck::kNone);
     if (!has_dates) check_undated_continuation(book, history);
+    for (const AmendmentHistory& amendments : history.amendments) {
+      check_amended_trades(book, amendments);
+      if (!keeps_duplicates) check_repeated_reversals(book, amendments);
+    }
+  }
+
+  SearchedBook& add_searched_book(std::uint32_t book) {
+    searched_books_.resize(input_.book_names.size());
+    return searched_books_[book];
+  }
+
+  [[noreturn]] void refuse_overlap(std::uint32_t book, const EventTime& first_time, bool may_keep_duplicates) const {
+    throw InputError(
+        fmt::format("{} has events until {}, and its trades begin at {}, so some may be applied twice; open with the "
+                    "books of the night before, or pass --row-order file{} if the opening books have none of these "
+                    "trades",
+                    describe_input_book(book), format_time(opening_rows_[book]->last_time), format_time(first_time),
+                    may_keep_duplicates ? " or --duplicates keep" : ""));
+  }
+
+  // A reversal without a key may be that of an earlier trade of the input.
+  void check_new_book(std::uint32_t book, const BookHistory& history) const {
+    const std::optional<Reversals>& reversals = history.reversals;
+    if (reversals && (reversals->names_trade || history.begins_with_reversal ||
+                      (has_date(reversals->original_time) && has_date(history.times.first) &&
+                       compare_deliveries(history.times.first, reversals->original_time) == TimeRelation::kLater))) {
+      refuse_row(reversals->source,
+                 fmt::format("the reversed trade is not in the input, and {} has no opening book; pass --opening with "
+                             "the books that have the trade",
+                             describe_input_book(book)));
+    }
+  }
+
+  void check_conflicts(std::uint32_t book, const BookHistory& history, OrderCheck order_check) const {
+    const BookHistory earlier = make_opening_history(*opening_rows_[book]);
+    const BookConflict conflict = earlier.find_conflict(history.get_start(), order_check);
+    if (conflict == BookConflict::kNone) return;
+    const std::string message =
+        earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book], "the opening books", {});
+    if (conflict != BookConflict::kReversal) throw InputError(message);
+    const SourceRow& source = history.reversals.value().source;
+    if (earlier.last_position_event_time == kUnknownHistoryMark) {
+      refuse_row(source, fmt::format("the reversal of a trade in {} may follow a split, dividend, financing event, "
+                                     "close-out or fee settlement, because the opening books do not state the time of "
+                                     "the last one; write it in their column last_position_time, or leave that field "
+                                     "empty if the book has had none",
+                                     describe_input_book(book)));
+    }
+    refuse_row(source, message +
+                           ". If the book began in a file without last_position_time and has had no such event, "
+                           "empty that field");
+  }
+
+  // A trade that the input removes or moves to another book must not be in the opening book, and one that it reverses
+  // must be.
+  void check_amended_trades(std::uint32_t book, const AmendmentHistory& amendments) const {
+    const EventTime& last_time = opening_rows_[book]->last_time;
+    if (!has_date(last_time)) return;
+    if (const EventTime& first_time = amendments.row_times.first;
+        first_time.has_value() && schema_.row_order != RowOrder::kFile) {
+      const TimeRelation relation = compare_deliveries(first_time, last_time);
+      const bool is_next_batch = schema_.duplicate_policy == DuplicatePolicy::kKeep &&
+                                 relation == TimeRelation::kEqual && first_time.nanoseconds == last_time.nanoseconds;
+      if (relation != TimeRelation::kLater && !is_next_batch) refuse_overlap(book, first_time, false);
+    }
+    if (amendments.last_original_time.has_value() &&
+        compare_deliveries(amendments.last_original_time, last_time) == TimeRelation::kLater) {
+      refuse_row(
+          amendments.last_original_source,
+          fmt::format("the reversed trade of {} is not in the input, and {} has events only until {}; add the "
+                      "file with that trade, or open with the books that have it",
+                      format_time(amendments.last_original_time), describe_input_book(book), format_time(last_time)));
+    }
+  }
+
+  void check_repeated_reversals(std::uint32_t book, const AmendmentHistory& amendments) const {
+    const std::vector<std::uint64_t>& opening_ids = opening_rows_[book]->reversal_ids;
+    if (const BookedReversal* const reversal = amendments.find_repeated_reversal(opening_ids)) {
+      refuse_row(reversal->source,
+                 fmt::format("{} already has the reversal of a trade with this key and these values, so it would be "
+                             "applied twice; remove the row. If it reverses another trade, declare that trade's time "
+                             "with the role original-time, or pass --duplicates keep",
+                             describe_input_book(book)));
+    }
+    if (schema_.row_order != RowOrder::kFile && amendments.may_repeat_unlisted_reversal(opening_ids)) {
+      refuse_row(amendments.least_untimed_reversal.value().source,
+                 fmt::format("the reversal has no time apart from that of its trade, and only {} reversals of {} can "
+                             "be compared, so it may be applied twice; give the row the time at which it was written, "
+                             "or pass --row-order file if the opening books do not have it",
+                             kMaxReversalIdCount, describe_input_book(book)));
+    }
   }
 
   // Only dates show that a book's events are later than those of its closing file: another delivery of one night may
   // differ in any event that a hash records.
   void check_undated_continuation(std::uint32_t book, const BookHistory& history) const {
     // The time of a reversal may be that of its trade, and is then not among the book's times.
-    const bool has_only_reversals =
-        history.reversals && history.times.empty() && has_date(history_.row_times.span.first);
+    const bool has_reversals = history.reversals || (!history.amendments.empty() && history_.row_times.is_complete);
+    const bool has_only_reversals = has_reversals && history.times.empty() && has_date(history_.row_times.span.first);
     if (opening_rows_[book]->last_event_hash == 0 || history.last_event_hash == 0 || has_only_reversals ||
         schema_.row_order == RowOrder::kFile || schema_.duplicate_policy == DuplicatePolicy::kKeep) {
       return;
@@ -161,27 +248,49 @@ class OpeningChecker {
         describe_input_book(book), has_date(history.times.first) ? "earlier events" : "trades"));
   }
 
-  // Another delivery of the rows at that time would have the book's last trade or its last event.
-  void check_adjoining_events(const EventBatch& batch) const {
+  [[nodiscard]] bool may_repeat_event(std::span<const Event> events) const {
+    return std::ranges::any_of(events, [&](const Event& event) {
+      const SearchedBook& book = searched_books_[event.book];
+      return book.name_hash || (book.last_trade_hash != 0 && hash_trade_values(event) == book.last_trade_hash >> 32U);
+    });
+  }
+
+  // Another delivery of a book's last rows has its last trade or its last event.
+  void check_repeated_events(const EventBatch& batch) const {
+    const EventAnnotations& annotations = batch.annotations;
     for (std::size_t index = 0; index < batch.events.size(); ++index) {
-      const std::uint32_t book = batch.events[index].book;
-      if (!adjoining_name_hashes_[book]) continue;
-      const std::uint64_t last_hashes = opening_rows_[book]->last_event_hash;
-      const auto is_last = [&](std::uint32_t hash) {
-        return hash == static_cast<std::uint32_t>(last_hashes) || hash == last_hashes >> 32U;
-      };
-      // The earlier delivery may have had no keys. One of an earlier format version has no time for each event either.
-      const std::uint64_t name_hash = *adjoining_name_hashes_[book];
       const Event& event = batch.events[index];
-      const std::vector<EventTime>& times = batch.annotations.times;
-      if (is_last(hash_final_event(batch, index, name_hash)) || is_last(hash_final_event(event, {}, "", name_hash)) ||
-          (!times.empty() && is_last(hash_final_event(event, times[index], "", name_hash)))) {
-        throw InputError(fmt::format(
-            "{}: {} already has this event, so it would be applied twice; open with the books before these trades, or "
-            "pass --duplicates keep if the event applies again",
-            describe_source_row(batch.annotations.source_rows[index], input_.source_files), describe_input_book(book)));
+      if (!may_repeat_event({&event, 1})) continue;
+      const SearchedBook& book = searched_books_[event.book];
+      const SourceRow source = annotations.source_rows.empty() ? SourceRow() : annotations.source_rows[index];
+      if (book.name_hash && is_last_event(batch, index, *book.name_hash)) {
+        refuse_row(source, fmt::format("{} already has this event, so it would be applied twice; open with the books "
+                                       "before these trades, or pass --duplicates keep if the event applies again",
+                                       describe_input_book(event.book)));
+      }
+      if (book.last_trade_hash != 0 && !annotations.keys.empty() &&
+          hash_keyed_trade(event, annotations.keys[index]) == book.last_trade_hash) {
+        refuse_row(
+            source,
+            fmt::format("the trade has the key, the quantity and the price of the last trade of {}, so it may be "
+                        "applied twice; remove the rows of the earlier night. If keys restart each day, declare "
+                        "the date as a part of the key, or pass --duplicates keep",
+                        describe_input_book(event.book)));
       }
     }
+  }
+
+  [[nodiscard]] bool is_last_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash) const {
+    const Event& event = batch.events[index];
+    const BookRow& row = *opening_rows_[event.book];
+    const EventTime time = batch.annotations.times.empty() ? EventTime() : batch.annotations.times[index];
+    if (has_date(time) && compare_deliveries(time, row.last_time) == TimeRelation::kLater) return false;
+    const auto is_last = [&](std::uint32_t hash) {
+      return hash == static_cast<std::uint32_t>(row.last_event_hash) || hash == row.last_event_hash >> 32U;
+    };
+    // The earlier delivery may have had no keys. One of an earlier format version has no time for each event either.
+    return is_last(hash_final_event(batch, index, name_hash)) || is_last(hash_final_event(event, {}, "", name_hash)) ||
+           is_last(hash_final_event(event, time, "", name_hash));
   }
 
   void check_amounts() const {
@@ -213,15 +322,16 @@ class OpeningChecker {
   const BatchSource& read_batches_;
   InputHistory history_;
   std::vector<const BookRow*> opening_rows_;  // By the input's book. Null for a new one.
-  // By the input's book, if one begins at the last time of its opening row. Only such a book has a value.
-  std::vector<std::optional<std::uint64_t>> adjoining_name_hashes_;
+  std::vector<SearchedBook> searched_books_;  // By the input's book, or empty if no event needs to be read.
 };
 
 }  // namespace
 
 void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
-                         const BatchSource& read_batches) {
+                         const BatchSource& read_batches) try {
   OpeningChecker(opening, input, schema, read_batches).check_books();
+} catch (const InputError& error) {
+  throw InputError(append_override_scopes(error.what()));
 }
 
 }  // namespace rankscan::replay

@@ -10,12 +10,12 @@
 
 namespace rankscan::replay {
 
-// Passes all events of an input to its argument, with their annotations.
-using BatchSource = std::function<void(const BatchSink&)>;
+// Passes the events of an input to the sink, with their annotations. It may omit those that the filter rejects.
+using BatchSource = std::function<void(const BatchSink&, const EventFilter&)>;
 
 // Throws InputError if a name or a currency does not match, if the opening books may already have events of the input,
 // or if a reversal or a stated amount does not fit them. `opening` is empty for a replay that starts at zero.
-// `read_batches` is called only if a book begins at the last time of its opening row. If it is unset, that is refused.
+// `read_batches` is called at most once, and only if an event may equal one that an opening row records.
 void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
                          const BatchSource& read_batches = {});
 

@@ -32,6 +32,13 @@ struct Row {
   }
 };
 
+struct TimedRow {
+  EventTime time;
+  SourceRow source;
+
+  static auto get_fields(auto& self) { return std::tie(self.time, self.source); }
+};
+
 // Sorts into groups of equal hashes.
 struct HashedRow {
   std::uint64_t hash = 0;

@@ -22,13 +22,6 @@ struct MergeKey {
   friend auto operator<=>(const MergeKey&, const MergeKey&) = default;
 };
 
-struct TimedRow {
-  EventTime time;
-  SourceRow source;
-
-  static auto get_fields(auto& self) { return std::tie(self.time, self.source); }
-};
-
 struct TimeSample {
   std::vector<MergeKey> keys;
   std::optional<TimedRow> first_event;

@@ -74,6 +74,19 @@ std::string BookDictionary::join_parts(std::span<const std::string_view> fields,
   return name;
 }
 
+std::string BookDictionary::normalize_text(std::string name) const {
+  if (!is_ascii(name) && is_printable_utf8(name)) name = compose_unicode(name);
+  if (schema_.symbol_case == SymbolCase::kUpper) convert_name_to_upper(name);
+  return name;
+}
+
+std::string BookDictionary::read_name_part(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                           Role role) const {
+  const std::size_t column = binding.get_column(role);
+  if (column == kNoColumn) return role == Role::kSymbol ? normalize_text(schema_.symbol) : "";
+  return is_null_name(fields[column], schema_.null_markers) ? "" : normalize_text(join_parts(fields, binding, role));
+}
+
 std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                         std::vector<std::string>& new_names) {
   std::uint32_t prefix = 0;
@@ -105,13 +118,7 @@ std::uint32_t BookDictionary::add_book(std::span<const std::string_view> fields,
   const std::string symbol =
       binding.get_columns(Role::kSymbol).empty() ? schema_.symbol : join_parts(fields, binding, Role::kSymbol);
   std::string name;
-  join_book_name({account, symbol}, name);
-  if (!is_ascii(name) && is_printable_utf8(symbol)) {
-    name = compose_unicode(name);
-  }
-  if (schema_.symbol_case == SymbolCase::kUpper) {
-    std::ranges::transform(name, name.begin(), to_upper);
-  }
+  join_book_name({normalize_text(account), normalize_text(symbol)}, name);
   if (!is_valid_book_name(split_book_name(name))) {
     throw InputError(fmt::format("{} is longer than {} bytes, or is not printable UTF-8",
                                  describe_book({account, symbol}), kMaxSymbolBytes));

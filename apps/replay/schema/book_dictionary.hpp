@@ -26,8 +26,12 @@ class BookDictionary {
                   BlockValues<std::uint32_t>& books) const noexcept;
   // Whether the row has the symbol, and the account if its file has accounts.
   [[nodiscard]] bool has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const;
+  // The row's account or symbol as it is in a book's name, or an empty string if the row has none. Throws InputError.
+  [[nodiscard]] std::string read_name_part(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                           Role role) const;
 
  private:
+  [[nodiscard]] std::string normalize_text(std::string name) const;
   [[nodiscard]] std::string join_parts(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                        Role role) const;
 

@@ -132,6 +132,7 @@ class TimeScanner {
   explicit TimeScanner(std::string_view text) : text_(text), size_(text.size()) {}
 
   std::optional<TimeParts> scan_parts() {
+    if (text_.starts_with("0D")) text_.remove_prefix(2);  // A time span of kdb+, since midnight.
     while (!text_.empty()) {
       if (!scan_token()) {
         return std::nullopt;
@@ -176,6 +177,8 @@ class TimeScanner {
       month_ = month;
       return true;
     }
+    // A timestamp of kdb+ has a D between its date and its time.
+    if (word == "D" && is_date_complete() && !parts_.clock && count_digits(text_) > 0) return true;
     const auto is_word = [&](std::string_view filler) { return equals_ignoring_case(filler, word); };
     // Any word before the date is taken as a weekday, in whatever language.
     has_leading_word_ = has_leading_word_ || (start.size() == size_ && !is_word("T"));

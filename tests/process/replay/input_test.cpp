@@ -32,7 +32,7 @@ class ReplayInput : public testing::Test {
 
   // The columns of a closing file up to the fees.
   [[nodiscard]] std::string read_closing_values(const std::string& name) const {
-    return std::regex_replace(read_file(get_path(name)), std::regex("(,[^,\n]*){5}\n"), "\n");
+    return std::regex_replace(read_file(get_path(name)), std::regex("(,[^,\n]*){7}\n"), "\n");
   }
 
   void expect_success(const std::string& words) const {

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <fstream>
+#include <regex>
 
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
@@ -186,7 +187,18 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(run_replay("-n 2 --fee-bps 1.5",
                        {"--trades", get_stored_path("0.4.0/trades.bin"), "--closing", closing_path})["digest"],
             "7db38848d3dbd5a1");
-  EXPECT_EQ(read_file(closing_path), read_file(get_stored_path("0.4.0/closing.csv")));
+  // That release has neither the column last_trade nor reversals, and its conversion has stored nothing for them.
+  const std::string stored_text = read_file(get_stored_path("0.4.0/closing.csv"));
+  const std::string expected_text = std::regex_replace(std::regex_replace(stored_text, std::regex(",3\n"), ",,,3\n"),
+                                                       std::regex("book_count"), "last_trade,reversals,book_count");
+  EXPECT_EQ(read_file(closing_path), expected_text);
+
+  const std::filesystem::path holiday_path = directory.get_path() / "holiday.csv";
+  std::ofstream(holiday_path) << "symbol,side,quantity,price\n";
+  std::ofstream(closing_path) << stored_text;
+  run_replay("-n 1",
+             {"--trades", holiday_path, "--opening", get_stored_path("0.4.0/closing.csv"), "--closing", closing_path});
+  EXPECT_EQ(read_file(closing_path), expected_text);
 }
 
 // Resumes the copy of 0.3.0/local-run in `directory` on its two hosts.

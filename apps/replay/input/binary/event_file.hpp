@@ -51,8 +51,6 @@ class StoredMetadata {
 
   // Without the book names.
   [[nodiscard]] virtual InputMetadata read_metadata() const = 0;
-  // InputMetadata::books, for which no other file is read.
-  [[nodiscard]] virtual std::vector<BookMetadata> read_books() const { return read_metadata().books; }
 };
 
 }  // namespace rankscan::replay

@@ -92,6 +92,15 @@ TEST(TimeMerge, RefusesAnOrderThatIsOpen) {
       is_refused_with("already converted, so --merge-by time cannot apply"));
 }
 
+TEST(TimeMerge, NeverReordersTheEventsOfABookWithinAFile) {
+  const Schema schema = with_merge(with_order(RowOrder::kFile));
+  expect_refusal({kHeader + "2031-03-14 12:00,A,buy,1,8\n2031-03-14 11:00,A,split,2,\n"},
+                 "line 3: the time .* is earlier.*--merge-by time needs the rows of each file in order", schema);
+  EXPECT_THAT(
+      convert_events({"sequence," + kHeader + "2,2031-03-14 11:00,A,buy,1,8\n1,2031-03-14 11:00,A,buy,2,8\n"}, schema),
+      testing::ElementsAre(make_whole_trade(1, 8), make_whole_trade(2, 8)));
+}
+
 TEST(TimeMerge, TheChecksOfABookSeeTheMergedOrder) {
   const std::string header = "id,action,traded,currency," + kHeader;
   const std::string split = header + "S,N,,USD,2031-03-14 11:00,A,split,2,\n";

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "replay/reconciliation/book_history.hpp"
 #include "replay/schema/time_text.hpp"
 #include "unit/replay/binary/stored_input.hpp"
 
@@ -12,10 +13,16 @@ using stored_input::throws_input_error;
 using testing::ElementsAre;
 
 constexpr Int128 kMoneyScale = Int128{kQuantityScale} * kPriceScale;
-const std::string kHeader = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n";
+const std::string kHeader =
+    "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,last_trade,reversals,book_count\n";
 
-std::vector<BookRow> parse_books(const std::string& text) {
-  return read_books_file(make_temporary_file(text).get_descriptor_path());
+std::vector<BookRow> parse_books(const std::string& text, const BooksFileOptions& options = {}) {
+  return read_books_file(make_temporary_file(text).get_descriptor_path(), options);
+}
+
+// The book A of a file without times.
+BookRow make_written_row(const AffineState& state, const char* currency = "") {
+  return {"A", state, currency, {}, kUnknownHistoryMark};
 }
 
 TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
@@ -33,21 +40,52 @@ TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
 
 TEST(BooksFileTest, TextStaysTextInASpreadsheet) {
   EXPECT_EQ(format_books_file(std::vector<BookRow>{{"=A1", {-kQuantityScale, 1, 0}}}),
-            kHeader + "'=A1,-1,0.0000000000000001,0,,,,,1\n");
+            kHeader + "'=A1,-1,0.0000000000000001,0,,,,,,,1\n");
 }
 
 TEST(BooksFileTest, TextStaysTextInASpreadsheetThatSplitsAtSemicolons) {
   EXPECT_EQ(format_books_file(std::vector<BookRow>{{"7\x1FX;=1+1;Y;-2"}}),
-            "account," + kHeader + "7,\"X;'=1+1;Y;'-2\",0,0,0,,,,,1\n");
+            "account," + kHeader + "7,\"X;'=1+1;Y;'-2\",0,0,0,,,,,,,1\n");
 }
 
 TEST(BooksFileTest, ReadsAFooterAndATrailingDelimiter) {
   for (const char* text : {"symbol,position\nA,7,\n", "symbol,position\nA,7\n\nEnd of report\n",
                            "Date,2031-03-04\nsymbol,position,\nA,7\n"}) {
-    EXPECT_THAT(parse_books(text), ElementsAre(BookRow{"A", {7 * kQuantityScale, 0, 0}})) << text;
+    EXPECT_THAT(parse_books(text), ElementsAre(make_written_row({7 * kQuantityScale, 0, 0}))) << text;
   }
   EXPECT_THAT([] { parse_books("symbol,position\nA,7\n\nClosed books\nB,1\n"); },
               throws_input_error("line 5: the table continues"));
+}
+
+TEST(BooksFileTest, NoBookIsSkippedAsAFooter) {
+  const std::string text = "symbol,position,cash,fees\nA,100,-500,1\n\n";
+  for (const char* row :
+       {"B Corp,250", "B Corp;250", "\"B, Corp\",\"250\"", "B Corp 250", "B Corp,-2.5,", "Short positions\nC,40"}) {
+    EXPECT_THAT([&] { parse_books(text + row + "\n"); }, throws_input_error("may be a footer, or a book")) << row;
+  }
+  EXPECT_EQ(parse_books(text + "Printed on 2031-03-14 at 16:00\n\nPage 1 of 1\n").size(), 1U);
+  EXPECT_EQ(parse_books("symbol,position,book_count\nA,1,1\n\nCopyright 2031\n").size(), 1U);
+}
+
+TEST(BooksFileTest, TheOptionsOfTradeFilesApply) {
+  const std::string text = "account,symbol,position,last_time\nNorth Fund,acme,1,12/03/2031\n";
+  const BookRow book = parse_books(text, {SymbolCase::kUpper, std::nullopt, DateLayout::kDayFirst}).at(0);
+  EXPECT_EQ(book.name,
+            "NORTH FUND\x1F"
+            "ACME");
+  EXPECT_EQ(format_time(book.last_time), "2031-03-12");
+  EXPECT_EQ(format_time(parse_books(text, {.date_layout = DateLayout::kMonthFirst}).at(0).last_time), "2031-12-03");
+}
+
+TEST(BooksFileTest, AClosingFileWithoutTheColumnsOfTradesAndReversalsOpensAndIsReplaceable) {
+  const std::string text =
+      "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
+      "A,1.501,0,0,USD,2031-03-13,,0xba73afa964928d43,1\n";
+  EXPECT_TRUE(is_closing_text(text));
+  EXPECT_THAT(
+      parse_books(text, {.decimal_separator = ','}),
+      ElementsAre(BookRow{"A", {150'100'000, 0, 0}, "USD", parse_time("2031-03-13").value(), {}, 0xba73afa964928d43}));
+  EXPECT_THAT([&] { parse_books(text.substr(0, text.size() - 1)); }, throws_input_error("no line end"));
 }
 
 TEST(BooksFileTest, NoBookIsSkippedAsATitle) {
@@ -62,21 +100,27 @@ TEST(BooksFileTest, NoBookIsSkippedAsATitle) {
 TEST(BooksFileTest, EveryColumnIsKnownOrIgnored) {
   const File file = make_temporary_file("symbol,position,Long/Short,Note\nA,7,Short,x\n");
   const auto read_ignoring = [&](const std::vector<std::string>& columns) {
-    return read_books_file(file.get_descriptor_path(), SymbolCase::kDistinct, std::nullopt, columns);
+    return read_books_file(file.get_descriptor_path(), {.ignored_columns = columns});
   };
   EXPECT_THAT([&] { read_ignoring({}); }, throws_input_error(R"(unknown columns "Long/Short", "Note". Rename)"));
   EXPECT_THAT([&] { read_ignoring({"note"}); }, throws_input_error("--ignore-opening-column"));
-  EXPECT_THAT(read_ignoring({"note", "Long/Short"}), ElementsAre(BookRow{"A", {7 * kQuantityScale, 0, 0}}));
+  EXPECT_THAT(read_ignoring({"note", "Long/Short"}), ElementsAre(make_written_row({7 * kQuantityScale, 0, 0})));
   EXPECT_THAT([] { parse_books("symbol,position,\nA,7,short\n"); }, throws_input_error("line "));
 }
 
 TEST(BooksFileTest, ReadsBackCurrenciesTimesAndHashes) {
   std::vector<BookRow> books;
-  for (const char* text :
-       {"2031-03-14", "2031-03-14 09:30", "2031-03-14T09:30:01.250-05:00", "09:30:01", "03/04/2031", "0"}) {
+  for (const char* text : {"2031-03-14", "2031-03-14 09:30", "2031-03-14T09:30:01.250-05:00", "09:30:01", "03/04/2031",
+                           "0", "2031-03-14 09:30 America/New_York", "09:30 ET"}) {
     const EventTime time = parse_time(text).value();
-    books.push_back(
-        {text, {1, 2, 3}, books.size() % 2 == 0 ? "USD" : "$", time, time, 0x1234e5 << books.size() | 1ULL});
+    books.push_back({text,
+                     {1, 2, 3},
+                     books.size() % 2 == 0 ? "USD" : "$",
+                     time,
+                     time,
+                     0x1234e5 << books.size() | 1ULL,
+                     77 + books.size(),
+                     {5, UINT64_MAX - books.size()}});
   }
   EXPECT_TRUE(parse_books(format_books_file(books)) == books);
 }
@@ -91,16 +135,17 @@ TEST(BooksFileTest, AClosingFileThatHasLostOrGainedAnyPartOfARowIsRefused) {
   }
   EXPECT_THAT([&] { parse_books(kHeader + text.substr(text.find("S1,"))); },
               throws_input_error(R"(book_count is "11", but the file has 10 rows)"));
-  EXPECT_THAT([&] { parse_books(text + "Total,1,2,3,,,,,\n"); }, throws_input_error("the file has 12 rows"));
+  EXPECT_THAT([&] { parse_books(text + "Total,1,2,3,,,,,,,\n"); }, throws_input_error("the file has 12 rows"));
 }
 
 TEST(BooksFileTest, ALaterInputReplacesOnlyWhatItStates) {
   const EventTime monday = parse_time("2031-03-17").value();
   const EventTime tuesday = parse_time("2031-03-18").value();
   BookRow book{"A", {}, "USD", monday, monday, 7};
-  merge_book_metadata(book, {});
+  merge_book_history(book, {});
   EXPECT_EQ(book, (BookRow{"A", {}, "USD", monday, monday, 7}));
-  merge_book_metadata(book, {.currency = "$", .last_time = tuesday, .last_event_hash = 8});
+  merge_book_history(book,
+                     {.times = {tuesday, tuesday}, .currency = parse_currency("$").value(), .last_event_hash = 8});
   EXPECT_EQ(book, (BookRow{"A", {}, "USD", tuesday, monday, 8}));
 }
 
@@ -116,8 +161,8 @@ TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
                                                          {"Symbol,Position\nA,\"1,500\"\n", 1'500},
                                                          {"symbol,position,cash,fees\nA,1.500,0,0", 1'500'000},
                                                          {"symbol,position,cash,fees\nA,1.501,0,0\n", 1'501}}) {
-    EXPECT_THAT(read_books_file(make_temporary_file(text).get_descriptor_path(), SymbolCase::kDistinct, ','),
-                ElementsAre(BookRow{"A", {thousandths * kQuantityScale / 1000, 0, 0}}))
+    EXPECT_THAT(parse_books(text, {.decimal_separator = ','}),
+                ElementsAre(make_written_row({thousandths * kQuantityScale / 1000, 0, 0})))
         << text;
   }
 }
@@ -125,7 +170,8 @@ TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
 TEST(BooksFileTest, ReadsFilesThatUsersWrite) {
   for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Ccy;Position;Fees\r\n-1.200,50;A;$;7;0\r\n",
                            "symbol,position,cash\nA,7,\"($1,200.5)\""}) {
-    EXPECT_THAT(parse_books(text), ElementsAre(BookRow{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}, "$"}));
+    EXPECT_THAT(parse_books(text),
+                ElementsAre(make_written_row({7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}, "$")));
   }
 }
 

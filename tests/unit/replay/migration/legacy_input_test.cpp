@@ -55,10 +55,10 @@ TEST(LegacyInput, EveryVersionHasTheSameEventsAndFingerprintAlsoAfterAConversion
     });
     TradeFile converted_reader(converted.get_descriptor_path());
     EXPECT_EQ(converted_reader.get_summary().fingerprint, first.get_summary().fingerprint);
-    EXPECT_EQ(converted_reader.read_book_metadata(), reader->read_book_metadata());
+    EXPECT_EQ(converted_reader.read_metadata().books, reader->read_metadata().books);
     const EventTime date{22'351 * kDayNs, kDayNs, TimeBase::kLocal};  // 2031-03-13.
-    EXPECT_EQ(reader->read_book_metadata().at(0).last_time, std::string(name) < "0.3" ? EventTime() : date);
-    EXPECT_EQ(reader->read_book_metadata().at(0).currency, version == 7 ? "USD" : "");
+    EXPECT_EQ(reader->read_metadata().books.at(0).last_time, std::string(name) < "0.3" ? EventTime() : date);
+    EXPECT_EQ(reader->read_metadata().books.at(0).currency, version == 7 ? "USD" : "");
   }
 }
 

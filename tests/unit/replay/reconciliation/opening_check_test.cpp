@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "replay/reconciliation/input_history.hpp"
 #include "replay/schema/time_text.hpp"
 #include "unit/replay/reconciliation/converted_files.hpp"
 
@@ -17,14 +18,8 @@ const std::string kUntimedHeader = "symbol,side,quantity,price\n";
 std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, const Schema& schema = {}) {
   const InputMetadata metadata = convert_files(texts, schema).metadata;
   std::vector<BookRow> rows;
-  rows.reserve(metadata.books.size());
-  for (const BookMetadata& book : metadata.books) {
-    rows.push_back({metadata.book_names[rows.size()],
-                    {},
-                    book.currency,
-                    book.last_time,
-                    book.last_position_event_time,
-                    book.last_event_hash});
+  for (const auto& [book, history] : load_input_history(metadata).books) {
+    merge_book_history(rows.emplace_back(BookRow{metadata.book_names[book]}), history);
   }
   return rows;
 }
@@ -32,7 +27,8 @@ std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, co
 auto open_night(const std::vector<BookRow>& opening, const std::vector<std::string>& texts, const Schema& schema = {}) {
   return [=] {
     const ConvertedFiles files = convert_files(texts, schema);
-    check_opening_books(opening, files.metadata, schema, [&](const BatchSink& sink) { sink(files.batch); });
+    check_opening_books(opening, files.metadata, schema,
+                        [&](const BatchSink& sink, const EventFilter&) { sink(files.batch); });
   };
 }
 

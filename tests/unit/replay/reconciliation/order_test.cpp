@@ -147,6 +147,16 @@ TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfASplit) {
   EXPECT_EQ(convert_events({first, first}, with_policy(DuplicatePolicy::kSkip, schema)).size(), 1);
 }
 
+TEST(BookValues, EqualEventsOfAnAccountNeedDifferentTimes) {
+  const std::string text = "account,venue,Trade ID," + kHeader + "X,N,1,2031-03-14 09:00,A,dividend,,2\n" +
+                           "X,N,2,2031-03-14 15:00,A,dividend,,2\n";
+  EXPECT_EQ(convert_events({text + "X,N,3,2031-03-15,A,dividend,,2\n"}).size(), 3);
+  for (const std::string time : {"2031-03-14 15:00", "2031-03-14 15:00:00.5", "2031-03-14", ""}) {
+    expect_refusal({fmt::format("{}X,Q,3,{},A,dividend,,2\n", text, time)},
+                   "line 4: .*no time distinguishes.*--single-owner");
+  }
+}
+
 TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfAnUndatedEvent) {
   Schema schema;
   schema.declare_column("client", Role::kIgnore);

@@ -51,6 +51,25 @@ TEST(StoredInput, WithoutAllItsKeysItNeedsDisjointTimes) {
                  kSchema);
 }
 
+TEST(StoredInput, NoLaterRowAmendsATradeThatItsConversionHasRemoved) {
+  const std::string stored = store_files({kMorning + "T1,,R,2031-03-14,A,buy,1,5\n"}, kSchema);
+  for (const DuplicatePolicy policy : {DuplicatePolicy::kRefuse, DuplicatePolicy::kKeep}) {
+    Schema schema = with_policy(policy, kSchema);
+    expect_refusal({stored, kHeader + "T1,,R,2031-03-15,A,buy,1,5\n"}, "b: line 2: the reversal .*lacks the keys",
+                   schema);
+    EXPECT_THAT(convert_events({stored, kHeader + "T2,,R,2031-03-15,B,buy,2,5\n"}, schema), testing::IsEmpty());
+    schema.reinstates_cancelled_trades = true;
+    expect_refusal({stored, kHeader + "T1,,N,2031-03-15,A,buy,1,6\n"}, "may reinstate a trade", schema);
+  }
+}
+
+TEST(StoredInput, ItHasTheKeyColumnsOfTheFileWithTheMost) {
+  const InputMetadata metadata = convert_files({"exec id,symbol,side,quantity,price\nE1,A,buy,1,3\n",
+                                                "exec id,venue,symbol,side,quantity,price\nE2,XNYS,A,buy,2,3\n"})
+                                     .metadata;
+  EXPECT_THAT(metadata.key_column_names, ElementsAre("EXECID", "VENUE"));
+}
+
 TEST(StoredInput, WithoutKeysItIsNotRepeatedInPartOrAsAWhole) {
   const std::string first = "symbol,side,quantity,price\nA,buy,1,1\nA,buy,2,1\n";
   const std::string second = "symbol,side,quantity,price\nA,buy,3,1\n";

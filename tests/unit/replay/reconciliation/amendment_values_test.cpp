@@ -1,0 +1,69 @@
+#include "unit/replay/reconciliation/converted_files.hpp"
+
+namespace rankscan::replay::test {
+namespace {
+
+const std::string kHeader = "id,action,time,traded,account,symbol,side,quantity,price,fee,currency,amount\n";
+const std::string kTrade = kHeader + "1,N,2031-03-14 10:00,,Müller,ACME,sell,100,5,1,USD,499\n";
+
+Schema make_value_schema() {
+  Schema schema = make_amendment_schema();
+  schema.declare_column("fee", Role::kFee).roles.insert(Role::kCharge);
+  schema.declare_column("amount", Role::kAmount);
+  return schema;
+}
+
+// `values` begins with the original time.
+std::string make_cancellation(const std::string& values) { return kHeader + "1,X,2031-03-14 11:00," + values + "\n"; }
+
+TEST(CancellationValues, EachStatedValueMustBeTheTrades) {
+  const Schema schema = make_value_schema();
+  for (const auto& [values, name] : {std::pair{"2031-03-13 10:00,,,,,,,,", "original time"},
+                                     {",Other,,,,,,,", "account"},
+                                     {",,OTHER,,,,,,", "symbol"},
+                                     {",,,buy,,,,,", "side"},
+                                     {",,,,99,,,,", "quantity"},
+                                     {",,,,,6,,,", "price"},
+                                     {",,,,,,9,,", "fee"},
+                                     {",,,,,,,EUR,", "currency"},
+                                     {",,,,,€5,,,", "currency"},
+                                     {",,,,,,1,,249", "amount"}}) {
+    for (const std::string& trade : {kTrade, store_files({kTrade}, schema)}) {
+      expect_refusal({trade, make_cancellation(values)}, std::string("line 2: the cancellation has another ") + name,
+                     schema);
+    }
+  }
+}
+
+TEST(CancellationValues, AValueMayBeNullAndAFeeOrAnAmountZeroOrNegated) {
+  for (const char* const values :
+       {",,,,,,,,", "2031-03-14,Mu\u0308ller,,,,,,,", ",,ACME,sell,,,,$,", "2031-03-14 10:00:00,,,,,,1,USD,499",
+        ",,,,0,0,0,,0", ",,,,-100,5,-1,,-499", ",,,,,,1,,-499", ",,,,,,,,499"}) {
+    EXPECT_THAT(convert_events({kTrade, make_cancellation(values)}, make_value_schema()), testing::IsEmpty()) << values;
+  }
+}
+
+TEST(CancellationValues, AnOppositeSideNeedsNoQuantity) {
+  Schema schema = make_value_schema();
+  schema.has_opposite_cancellations = true;
+  EXPECT_THAT(convert_events({kTrade, make_cancellation(",,,buy,,,,,")}, schema), testing::IsEmpty());
+  expect_refusal({kTrade, make_cancellation(",,,sell,,,,,")}, "another side", schema);
+}
+
+TEST(CorrectionValues, ARepeatedCorrectionDoesNotUndoALaterOne) {
+  const Schema schema = make_amendment_schema();
+  const std::string header = "id,action,time,symbol,side,quantity,price\n";
+  const std::string first = "1,C,2031-03-14 11:00,A,buy,2,5\n";
+  const std::string rows = header + "1,N,2031-03-14 10:00,A,buy,1,5\n" + first;
+  const std::string corrected_again = rows + "1,C,2031-03-14 12:00,A,buy,3,5\n";
+  expect_refusal({corrected_again + first}, "line 5: the correction repeats .*line 4", schema);
+  const std::string corrected_at_one_time = rows + "1,C,2031-03-14 11:00,A,buy,3,5\n";
+  expect_refusal({corrected_at_one_time, header + first}, "b: line 2: the correction repeats", schema);
+  for (const std::string& text :
+       {corrected_at_one_time + first, corrected_again + "1,C,2031-03-14 13:00,A,buy,2,5\n"}) {
+    EXPECT_THAT(convert_events({text}, schema), testing::ElementsAre(make_whole_trade(2, 5)));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay::test

@@ -1,0 +1,216 @@
+#include <fmt/format.h>
+
+#include "replay/schema/time_text.hpp"
+#include "unit/replay/reconciliation/night_replay.hpp"
+
+namespace rankscan::replay::test {
+namespace {
+
+const Schema kSchema = make_amendment_schema();
+const Schema kFileOrder = with_order(RowOrder::kFile, kSchema);
+
+// Each row has a key, an action, a time, an original time, a symbol, a side, a quantity and a price. The day @13 is
+// 2031-03-13.
+std::string make_file(const std::vector<std::string>& rows) {
+  std::string text = fmt::format("id,action,time,traded,symbol,side,quantity,price\n{}\n", fmt::join(rows, "\n"));
+  for (std::size_t index = text.find('@'); index != std::string::npos; index = text.find('@', index)) {
+    text.replace(index, 1, "2031-03-");
+  }
+  return text;
+}
+
+std::string replay_rows(const std::string& opening, const std::vector<std::string>& rows,
+                        const Schema& schema = kSchema) {
+  return replay_night(opening, {make_file(rows)}, schema);
+}
+
+void expect_refused_rows(const std::string& opening, const std::vector<std::string>& rows, const std::string& pattern,
+                         const Schema& schema = kSchema) {
+  EXPECT_THAT([&] { replay_rows(opening, rows, schema); }, is_refused_with(pattern)) << make_file(rows);
+}
+
+std::int64_t get_first_position(const std::string& closing) {
+  return static_cast<std::int64_t>(parse_closing_text(closing).at(0).state[kPosition] / kQuantityScale);
+}
+
+TEST(SuccessiveNights, ALateBatchDoesNotDecreaseTheLastTime) {
+  const std::vector<std::string> main_rows{"1,N,@13 15:00,,A,buy,100,5", "2,N,@13 16:00,,A,buy,10,5"};
+  const std::vector<std::string> late_rows{"3,N,@13 10:00,,A,buy,1,5"};
+  const std::string closing = replay_rows(replay_rows("", main_rows), late_rows, kFileOrder);
+  EXPECT_EQ(closing, replay_night("", {make_file(main_rows), make_file(late_rows)}, kFileOrder));
+  expect_refused_rows(closing, main_rows, "until 2031-03-13T16:00");
+}
+
+TEST(SuccessiveNights, AReversalDoesNotCrossAnEventThatWasAppliedLate) {
+  for (const auto& [first_row, late_row] : {std::pair{"2,N,@13 16:00,,A,split,2,", "3,N,@13 10:00,,A,financing,,0.01"},
+                                            {"2,N,@13 16:00,,A,buy,1,5", "3,N,@13 10:00,,A,split,2,"}}) {
+    const std::vector<std::string> rows{"1,N,@13 15:00,,A,buy,100,5", first_row};
+    for (const std::string& closing : {replay_rows(replay_rows("", rows), {late_row}, kFileOrder),
+                                       replay_rows("", {rows[0], rows[1], late_row}, kFileOrder)}) {
+      expect_refused_rows(closing, {"1,R,@14 09:00,@13 15:00,A,buy,100,5"}, "follows a split.*until 2031-03-13T16:00");
+    }
+  }
+}
+
+TEST(SuccessiveNights, TheOrderOfTheFileDoesNotAdmitTheLastEventAgain) {
+  const std::string closing = replay_rows("", {"1,N,@13 15:00,,A,buy,100,5", "2,N,@13 16:00,,A,split,2,"});
+  expect_refused_rows(closing, {"0,N,@13 10:00,,A,buy,1,5", "2,N,@13 16:00,,A,split,2,", "3,N,@13 17:00,,A,buy,1,5"},
+                      "line 3: .*already has this event", kFileOrder);
+}
+
+TEST(SuccessiveNights, ARefusalStatesWhatItsOverridesTurnOff) {
+  const std::string closing = replay_rows("", {"1,N,@13 15:00,,A,buy,100,5"});
+  expect_refused_rows(closing, {"2,N,@13 10:00,,A,buy,1,5"}, "--row-order file turns off all checks of times");
+  expect_refusal({make_file({"1,N,@13 15:00,,A,buy,1,5", "2,N,@13 10:00,,A,buy,1,5"})},
+                 "--row-order file turns off all checks of times", kSchema);
+  expect_refusal({make_file({"1,N,@13 15:00,,A,buy,1,5", "1,N,@13 16:00,,A,buy,1,5"})},
+                 "--duplicates keep turns off all checks for repeated", kSchema);
+}
+
+TEST(SuccessiveNights, TheLastTimeIncludesTradesThatWereRemovedOrMoved) {
+  const std::string trade = "2,N,@13 16:00,,A,buy,10,5";
+  Schema merging = kSchema;
+  merging.merges_by_time = true;
+  for (const std::string amendment :
+       {"2,X,@13 16:05,,A,buy,10,5", "2,R,@13 16:05,,A,buy,10,5", "2,C,@13 16:05,,B,buy,10,5"}) {
+    for (const Schema& schema : {kSchema, merging}) {
+      const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,100,5", trade, amendment}, schema);
+      expect_refused_rows(closing, {trade, "3,N,@14 10:00,,A,buy,1,5"}, "until 2031-03-13T16:0");
+    }
+    // The amendment would not reach the trade of the opening books.
+    expect_refused_rows(replay_rows("", {trade}), {trade, amendment, "3,N,@14 10:00,,A,buy,1,5"},
+                        "begin at 2031-03-13T16:00");
+  }
+}
+
+TEST(SuccessiveNights, AReversalIsNotBookedAgain) {
+  const std::vector<std::string> trades{"1,N,@13 10:00,,A,buy,100,5", "2,N,@13 11:00,,A,buy,5,5"};
+  for (const auto& [reversal, repetition] :
+       {std::pair{"1,R,@13 10:00,@13 10:00,A,buy,100,5", "1,R,@13 10:00,@13 10:00,A,buy,100,5"},
+        {"1,R,@14 09:00,@13 10:00,A,buy,100,5", "1,R,@15 09:00,@13 10:00,A,buy,100,5"},
+        {"1,R,@14 09:00,,A,buy,100,5", "1,R,@15 09:00,,A,buy,100,5"}}) {
+    const std::vector<std::string> rows{reversal, "3,N,@14 10:00,,A,buy,2,5"};
+    const std::string closing = replay_rows(replay_rows("", trades), rows);
+    EXPECT_EQ(get_first_position(closing), 7);
+    EXPECT_EQ(closing, replay_night("", {make_file(trades), make_file(rows)}, kSchema));
+    expect_refused_rows(closing, {repetition, "4,N,@15 10:00,,A,buy,2,6"}, "line 2: .*already has the reversal");
+  }
+  const std::string keyless = ",R,@13 10:00,@13 10:00,A,buy,100,5";
+  expect_refused_rows(replay_rows(replay_rows("", trades), {keyless, "3,N,@14 10:00,,A,buy,2,5"}),
+                      {keyless, "4,N,@15 10:00,,A,buy,2,6"}, "already has the reversal");
+}
+
+TEST(SuccessiveNights, NoNumberOfReversalsHidesARepeatedOne) {
+  constexpr std::size_t kTradeCount = 3 * kMaxReversalIdCount;
+  const auto make_rows = [](char action, std::size_t begin, std::size_t end) {
+    std::vector<std::string> rows;
+    for (std::size_t index = begin; index < end; ++index) {
+      const std::string time = fmt::format("@13 1{}:{:02}", index / 60, index % 60);
+      rows.push_back(fmt::format("{},{},{},{},A,buy,1,5", index, action, time, action == 'R' ? time : ""));
+    }
+    return rows;
+  };
+  const auto add_trade = [](std::vector<std::string> rows, int day) {
+    rows.push_back(fmt::format("T{0},N,@{0} 10:00,,A,buy,{0},5", day));
+    return rows;
+  };
+  const std::string first = replay_rows("", make_rows('N', 0, kTradeCount));
+  const std::size_t reversal_count = kMaxReversalIdCount + 5;
+  const std::string full = replay_rows(first, add_trade(make_rows('R', 0, reversal_count), 14));
+  EXPECT_EQ(parse_closing_text(full).at(0).reversal_ids.size(), kMaxReversalIdCount);
+  for (std::size_t index = 0; index < reversal_count; ++index) {
+    expect_refused_rows(full, add_trade(make_rows('R', index, index + 1), 15), "line 2: .*applied twice");
+  }
+  EXPECT_EQ(get_first_position(replay_rows(full, add_trade(make_rows('R', reversal_count, kTradeCount), 15))), 29);
+  expect_refused_rows(replay_rows(first, add_trade(make_rows('R', 1, 2), 14)),
+                      add_trade(make_rows('R', 0, kTradeCount), 15), "applied twice");
+}
+
+TEST(SuccessiveNights, AReversedTradeIsInTheOpeningBooks) {
+  const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,100,5"});
+  expect_refused_rows(closing, {"9,R,@15 10:00,@14 10:00,A,buy,9,5"}, "line 2: .*events only until 2031-03-13");
+  expect_refused_rows(closing, {",R,@14 10:00,,B,buy,9,5"}, "line 2: .*no opening book");
+  const std::string trade = ",N,@14 09:00,,A,buy,9,5";
+  expect_refused_rows("", {trade, ",R,@14 10:00,@13 10:00,A,buy,9,5"}, "line 3: .*no opening book");
+  EXPECT_EQ(get_first_position(replay_rows("", {trade, ",R,@14 10:00,,A,buy,9,5"})), 0);
+}
+
+TEST(SuccessiveNights, KeyedTradesAreNotBookedAgainUnderAnotherDate) {
+  const std::string header = "trade id,symbol,side,quantity,price\n";
+  const Schema monday{.date = "2031-03-17"};
+  const Schema tuesday{.date = "2031-03-18"};
+  const std::string closing = replay_night("", {header + "1,A,buy,100,5\n2,A,buy,10,5\n3,A,buy,2,5\n"}, monday);
+  const std::string overlap = header + "2,A,buy,10,5\n3,A,buy,2,5\n4,A,buy,1,5\n";
+  EXPECT_THAT([&] { replay_night(closing, {overlap}, tuesday); }, is_refused_with("line 3: the trade has the key"));
+  EXPECT_EQ(get_first_position(replay_night(closing, {overlap}, with_policy(DuplicatePolicy::kKeep, tuesday))), 125);
+  expect_refused_rows(replay_rows("", {"1,N,@13 10:00,,A,buy,1,5"}),
+                      {"1,N,@14 10:00,,A,buy,1,5", "2,N,@14 11:00,,A,buy,2,5"}, "line 2: the trade has the key");
+}
+
+TEST(SuccessiveNights, KeysMayRestartEachDay) {
+  const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,1,5", "2,N,@13 11:00,,A,buy,2,5"});
+  EXPECT_EQ(get_first_position(replay_rows(
+                closing, {"1,N,@14 10:00,,A,buy,1,5", "2,N,@14 11:00,,A,buy,2,6", "3,N,@14 12:00,,A,buy,2,5"})),
+            8);
+  Schema dated_keys;
+  dated_keys.declare_column("id", Role::kKey);
+  dated_keys.declare_column("date", Role::kKey).roles.insert(Role::kDate);
+  const std::string header = "id,date,symbol,side,quantity,price\n";
+  const std::string first = replay_night("", {header + "1,2031-03-13,A,buy,1,5\n"}, dated_keys);
+  EXPECT_EQ(get_first_position(replay_night(first, {header + "1,2031-03-14,A,buy,1,5\n"}, dated_keys)), 2);
+}
+
+TEST(SuccessiveNights, AReversalDoesNotCrossAFeeSettlement) {
+  const std::string trade = "1,N,@13 10:00,,A,buy,100,50";
+  const std::string reversal = "1,R,@14 10:00,@13 10:00,A,buy,100,50";
+  expect_refused_rows(replay_rows("", {trade, "2,N,@13 17:00,,A,fee-settlement,,"}), {reversal}, "fee settlement");
+  expect_refused_rows(replay_rows("", {trade}), {"2,N,@14 09:00,,A,fee-settlement,,", reversal}, "fee settlement");
+  const std::string earlier_settlement = "0,N,@13 09:00,,A,fee-settlement,,";
+  EXPECT_EQ(replay_rows(replay_rows("", {earlier_settlement, trade}), {reversal}),
+            replay_rows("", {earlier_settlement, trade, reversal}));
+}
+
+TEST(SuccessiveNights, AReversalStatesADeclaredFee) {
+  Schema schema = kSchema;
+  schema.declare_column("fee", Role::kFee);
+  const std::string header = "id,action,date,symbol,side,quantity,price,fee\n";
+  const std::string trade = header + "1,N,2031-03-13,A,buy,100,50,3\n";
+  const std::string reversal = header + "1,R,2031-03-14,A,buy,100,50,";
+  const std::string closing = replay_night("", {trade}, schema);
+  EXPECT_THAT([&] { replay_night(closing, {reversal + "\n"}, schema); }, is_refused_with("the reversal has no fee"));
+  EXPECT_EQ(replay_night(closing, {reversal + "3\n"}, schema), replay_night("", {trade, reversal + "\n"}, schema));
+}
+
+TEST(SuccessiveNights, AReversalNeedsOpeningBooksThatStateTheirHistory) {
+  const std::string opening = "symbol,position\nA,200\n";
+  const std::string reversal = "1,R,@15 10:00,@12 10:00,A,buy,100,5";
+  expect_refused_rows(opening, {reversal}, "line 2: .*column last_position_time");
+  expect_refused_rows(replay_rows(opening, {"2,N,@14 10:00,,B,buy,1,5"}), {reversal}, "column last_position_time");
+  expect_refused_rows("symbol,position,last_time\nA,200,2031-03-13\n", {reversal}, "until 2031-03-13");
+  EXPECT_EQ(get_first_position(replay_rows("symbol,position,last_position_time\nA,200,\n", {reversal})), 100);
+
+  const std::string closing = replay_rows(opening, {"2,N,@14 10:00,,A,buy,1,5"});
+  expect_refused_rows(closing, {reversal}, "until 2031-03-14T09:59");
+  EXPECT_EQ(get_first_position(replay_rows(closing, {"2,R,@15 10:00,@14 10:00,A,buy,1,5"})), 200);
+}
+
+TEST(SuccessiveNights, NamedZonesAndKdbTimesContinue) {
+  for (const char* const format : {"2031-03-{}T{},America/New_York", "2031-03-{} {} ET,", "2031.03.{}D{}.000000000,"}) {
+    const auto make_text = [&](int day, const char* time) {
+      return fmt::format("time,time zone,symbol,side,quantity,price\n{},A,buy,{},5\n",
+                         fmt::format(fmt::runtime(format), day, time), day);
+    };
+    const std::vector texts{make_text(13, "16:00:00"), make_text(14, "09:30:00")};
+    EXPECT_EQ(replay_night(replay_night("", {texts[0]}), {texts[1]}), replay_night("", texts)) << format;
+  }
+  EXPECT_EQ(parse_time("2031.03.13D16:00:00.250000000"), parse_time("2031-03-13T16:00:00.250000000"));
+  const EventBatch batch = convert_files({"date,time,symbol,side,quantity,price\n"
+                                          "2031.03.13,0D09:30:00.000000001,A,buy,1,5\n"
+                                          "2031.03.13,0D09:31:02.000000003,A,buy,1,5\n"})
+                               .batch;
+  EXPECT_EQ(format_time(batch.annotations.times.at(1)), "2031-03-13T09:31:02.000000003");
+  EXPECT_EQ(parse_time("1D09:30:00.000000000"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace rankscan::replay::test
