@@ -16,6 +16,7 @@
 #include "rankscan/data_set.hpp"
 #include "replay/export/export_stage.hpp"
 #include "replay/worker/launcher_closing.hpp"
+#include "replay/worker/launcher_export.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
@@ -44,24 +45,31 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
 }
 
-// A host that has lost its ranks may have the result of an earlier attempt, and may not have completed its tasks.
-void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
-                    const replay::LauncherClosing& closing, PreparedInput& input) {
-  if (!monitor.has_result()) {
-    print_diagnostic("the job ended while this launcher had no ranks; the hosts with ranks have its result");
-    if (!options.config.output_directory.empty()) {
-      print_diagnostic(
-          fmt::format("an earlier launcher of this host may have saved output: keep {} until the other directories "
-                      "pass 'rankscan records --check'",
-                      options.config.output_directory));
-    }
-  }
+// A host that has lost its ranks may have the files of an earlier attempt or job, and may not have completed its tasks.
+void complete_own_files(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
+                        const replay::LauncherClosing& closing, const replay::LauncherExport& launcher_export,
+                        PreparedInput& input) try {
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
-  if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");
+  if (!summary) throw std::runtime_error("its outcome is not that of a replay");
+  const replay::ReplayProgress& progress = monitor.get_progress();
+  if (!summary->run_identity.empty() && progress.start_seconds == 0) {
+    replay::check_output_identity(options.config, summary->run_identity, summary->step_count);
+  }
   replay::ReplayConfig remaining = options.config;
-  if (monitor.get_progress().has_closing_file) remaining.closing_path.clear();
+  if (progress.has_closing_file) remaining.closing_path.clear();
   replay::run_final_tasks_locally(remaining, *summary, closing, [&] { return input.make_local_input(options.config); });
-  if (monitor.has_result()) print_result(options, monitor);
+  launcher_export.complete_marker(summary->marker, progress);
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("the job is complete, but {}", error.what()));
+}
+
+void report_missing_result(const ReplayOptions& options) {
+  print_diagnostic("the job ended while this launcher had no ranks; the hosts with ranks have its result");
+  if (options.config.output_directory.empty()) return;
+  print_diagnostic(
+      fmt::format("an earlier launcher of this host may have saved output: keep {} until the other directories "
+                  "pass 'rankscan records --check'",
+                  options.config.output_directory));
 }
 
 // Steps are saved only if a checkpoint lets readers read them. A stop with missing output writes a snapshot instead.
@@ -127,11 +135,14 @@ int run_replay(ReplayOptions options) {
   check_output_has_no_run(options);
 
   const replay::LauncherClosing closing(config, options.launch.node_count > 0);
+  const replay::LauncherExport launcher_export(config);
   const replay::ReplayMonitor monitor;
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   if (job_status == EXIT_SUCCESS) {
-    report_success(options, monitor, closing, input);
+    if (!monitor.has_result()) report_missing_result(options);
+    complete_own_files(options, monitor, closing, launcher_export, input);
+    if (monitor.has_result()) print_result(options, monitor);
   } else {
     report_failure(options, monitor, job_status);
   }

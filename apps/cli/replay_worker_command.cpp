@@ -96,6 +96,7 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
 void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<replay::ReplayWorkerOptions>();
   options->check_finished_output = replay::check_finished_output;
+  options->encode_run_identity = replay::encode_run_identity;
   options->check_stored_identity = replay::check_stored_identity;
   CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status,
                                                [options] { return replay::run_replay_worker(*options); });

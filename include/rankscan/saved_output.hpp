@@ -85,6 +85,9 @@ class RANKSCAN_EXPORT SavedOutput {
   [[nodiscard]] bool has_earlier_format() const noexcept;
   // False for an unfinished run, and for one that version 0.3.0 or an earlier one has finished.
   [[nodiscard]] bool has_commit_record() const noexcept;
+  // A hash of all extents, also those of other directories, that does not depend on where they are stored. Returns
+  // nullopt without a commit record, and if that does not determine it, as after a change of the partition count.
+  [[nodiscard]] std::optional<std::uint64_t> compute_content_hash() const;
   // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`, and into
   // roughly `min_range_count` or more. A range consists of whole groups of partitions, and `copy_count` directories
   // had all of it at the commit. Requires has_commit_record().

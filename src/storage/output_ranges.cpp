@@ -9,6 +9,8 @@
 
 #include "storage/format/partition_groups.hpp"
 
+#include "storage/format/checksum.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -171,6 +173,28 @@ std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& recor
     }
   }
   return ranges;
+}
+
+// A range's checksum is a sum over its steps, so any ranges that follow each other from step 0 to the end give one sum.
+std::optional<std::uint64_t> hash_committed_output(const CommitRecord& record) {
+  if (record.ranges.empty()) return std::nullopt;
+  std::vector<CommittedRange> ranges = record.ranges;
+  std::ranges::sort(ranges, {}, &CommittedRange::first_step);
+  const std::uint32_t partition_count = ranges.front().partition_count;
+  std::map<std::pair<std::uint32_t, std::uint64_t>, std::uint64_t> prefix_sums;  // By partition and end step.
+  for (const CommittedRange& range : ranges) {
+    if (range.partition_count != partition_count) return std::nullopt;
+    if (range.first_step == 0) prefix_sums[{range.partition, 0}] = 0;
+    const auto prefix = prefix_sums.find({range.partition, range.first_step});
+    if (prefix != prefix_sums.end()) prefix_sums[{range.partition, range.end_step}] = prefix->second + range.checksum;
+  }
+  std::vector<std::uint64_t> sums;
+  for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
+    const auto sum = prefix_sums.find({partition, record.step_count});
+    if (sum == prefix_sums.end()) return std::nullopt;
+    sums.push_back(sum->second);
+  }
+  return compute_checksum(std::as_bytes(std::span(sums)));
 }
 
 }  // namespace rankscan::storage

@@ -19,4 +19,7 @@ namespace rankscan::storage {
                                                                      std::uint64_t extent_count,
                                                                      const StepsByPartition& local_steps = {});
 
+// See SavedOutput::compute_content_hash.
+[[nodiscard]] std::optional<std::uint64_t> hash_committed_output(const CommitRecord& record);
+
 }  // namespace rankscan::storage

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <stdexcept>
 
@@ -71,6 +72,16 @@ storage::Manifest describe_identity(RunIdentity identity, RunIdentity added_iden
   return storage::make_manifest(
       {.identity = std::move(identity), .allows_other_rank_count = true, .added_identity = std::move(added_identity)},
       step_count, 0);
+}
+
+// With all that the step loop adds to the identity, but without the metadata, which no id covers and which can be long.
+OutputOptions make_loop_output_options(const ReplayConfig& config, const EventSource& source) {
+  std::vector<AffineMap> initial;
+  load_initial_value({.books = source.get_opening_books()}, initial);
+  OutputOptions options = loop::extend_identity(make_output_options(config, source), make_affine_operator().get_view(),
+                                                storage::compute_checksum(std::as_bytes(std::span(initial))));
+  options.metadata.clear();
+  return options;
 }
 
 // Returns the run ids of the checkpoints, and of each part file's first block.
@@ -149,11 +160,7 @@ std::optional<ResumedRun> read_resumed_run(const ReplayConfig& config) {
 
 std::optional<ResumedRun> infer_resumed_run(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return std::nullopt;
-  std::vector<AffineMap> initial;
-  load_initial_value({.books = source.get_opening_books()}, initial);
-  OutputOptions options = loop::extend_identity(make_output_options(config, source), make_affine_operator().get_view(),
-                                                storage::compute_checksum(std::as_bytes(std::span(initial))));
-  options.metadata.clear();  // No id covers it, and each candidate would parse it.
+  const OutputOptions options = make_loop_output_options(config, source);
   return inspect_run(config, [options](const storage::Directory& directory) -> std::optional<storage::Manifest> {
     if (storage::read_manifest(directory)) return std::nullopt;
     const std::optional<std::uint64_t> step_count = search_step_count(directory, options);
@@ -175,6 +182,24 @@ void check_stored_identity(Bytes identity, const ReplayConfig& config, const Eve
       stored.directory);
 } catch (const std::runtime_error& error) {
   throw InputError(error.what());
+}
+
+std::vector<std::uint8_t> encode_run_identity(const ReplayConfig& config, const EventSource& source) {
+  ReplayConfig without_output = config;
+  without_output.output_directory.clear();
+  const OutputOptions options = make_loop_output_options(without_output, source);
+  return nlohmann::json::to_cbor(std::pair(options.identity, options.added_identity));
+}
+
+void check_output_identity(ReplayConfig config, const std::vector<std::uint8_t>& identity, std::uint64_t step_count) {
+  config.is_resumed = true;
+  const std::optional<ResumedRun> run = read_resumed_run(config);
+  if (!run) return;
+  const auto stored = decode_fields<StoredIdentity>(run->identity).value();
+  auto expected = nlohmann::json::from_cbor(identity).get<std::pair<RunIdentity, RunIdentity>>();
+  storage::check_same_run(storage::decode_manifest(stored.manifest, stored.directory),
+                          describe_identity(std::move(expected.first), std::move(expected.second), step_count),
+                          stored.directory);
 }
 
 DirectoryContent inspect_directory_content(const ReplayConfig& config) {

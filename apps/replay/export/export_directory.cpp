@@ -1,12 +1,16 @@
 #include "replay/export/export_directory.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <sstream>
 
+#include "replay/export/export_marker.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/staged_file.hpp"
+#include "system/diagnostic.hpp"
 #include "system/file.hpp"
 #include "system/random_id.hpp"
 
@@ -15,9 +19,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// It has the file kIdName, and the staging directories.
+// It has the file kIdName, the records of the plans, and the staging directories.
 constexpr std::string_view kStateName = ".rankscan-export";
 constexpr std::string_view kIdName = "id";
+constexpr std::string_view kStagingPrefix = "staging-";
+constexpr std::string_view kProbePrefix = "probe-";
 
 void write_new_file(const fs::path& path, std::string_view text) {
   File file = File::create_new(path);
@@ -25,30 +31,41 @@ void write_new_file(const fs::path& path, std::string_view text) {
   file.sync();
 }
 
-struct DirectoryIds {
-  std::uint64_t export_id = 0;
-  std::uint64_t directory_id = 0;
-};
+std::optional<std::string> read_text(const fs::path& path) {
+  std::ifstream file(path);
+  std::ostringstream text;
+  return file && text << file.rdbuf() ? std::optional(text.str()) : std::nullopt;
+}
 
-DirectoryIds read_ids(const fs::path& directory) {
-  DirectoryIds ids;
+std::uint64_t read_export_id(const fs::path& directory) {
   const fs::path path = directory / kStateName / kIdName;
-  if (std::ifstream(path) >> std::hex >> ids.export_id >> ids.directory_id) return ids;
+  if (std::uint64_t export_id = 0; std::ifstream(path) >> std::hex >> export_id) return export_id;
   throw InputError(fmt::format("{} is missing or malformed; remove the export directory", path.string()));
 }
 
+// It also makes an NFS client drop its cached lookups of names that other hosts have changed.
 std::vector<fs::path> list_entries(const fs::path& path) { return {fs::directory_iterator(path), {}}; }
 
-// Returns false if the source or the target's directory is missing.
-bool try_rename(const fs::path& source, const fs::path& target) {
-  std::error_code error;
-  fs::rename(source, target, error);
-  if (error && error != std::errc::no_such_file_or_directory)
-    throw fs::filesystem_error("cannot rename", source, error);
-  return !error;
+// Any process may have created them, and been killed before this. Those on other file systems have existed before.
+void sync_ancestors(const fs::path& directory) {
+  const auto read_device = [](const fs::path& path) {
+    struct stat status {};
+    return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+  };
+  const dev_t device = read_device(directory);
+  for (fs::path path = fs::canonical(directory); path.has_relative_path() && read_device(path.parent_path()) == device;
+       path = path.parent_path()) {
+    sync_parent_directory(path);
+  }
 }
 
 }  // namespace
+
+void throw_other_export(const fs::path& path) {
+  throw InputError(
+      fmt::format("{} holds the export of another run, format or selection; remove the directory, or name another one",
+                  path.string()));
+}
 
 void check_export_directory(const fs::path& path, bool allows_export) {
   fs::create_directories(path);
@@ -69,78 +86,123 @@ void check_export_directory(const fs::path& path, bool allows_export) {
   }
 }
 
-ExportDirectory::ExportDirectory(fs::path path, std::uint64_t job_id)
-    : path_(std::move(path)), staging_path_(path_ / kStateName / fmt::format("staging-{:016x}", job_id)) {}
+ExportDirectory::ExportDirectory(fs::path path, std::uint64_t export_id, std::uint64_t job_id)
+    : path_(std::move(path)),
+      export_id_(export_id),
+      staging_path_(path_ / kStateName / fmt::format("{}{:016x}", kStagingPrefix, job_id)) {}
 
-std::uint64_t ExportDirectory::open_staging(std::uint64_t export_id) const {
+void ExportDirectory::check_export_id() const {
+  const std::optional<std::uint64_t> marker_id = parse_marker(read_marker().value_or("")).export_id;
+  if (marker_id.value_or(export_id_) != export_id_ ||
+      (fs::exists(path_ / kStateName) && read_export_id(path_) != export_id_)) {
+    throw_other_export(path_);
+  }
+}
+
+void ExportDirectory::open_staging() const {
   check_export_directory(path_, true);
   const fs::path state_path = path_ / kStateName;
   if (!fs::exists(state_path)) {
     // A rename does not replace a directory that has a file, on any file system, so one of several hosts succeeds.
     const fs::path draft_path = path_ / fmt::format("{}.{:016x}.tmp", kStateName, generate_random_id());
     fs::create_directory(draft_path);
-    write_new_file(draft_path / kIdName, fmt::format("{:016x} {:016x}\n", export_id, generate_random_id()));
+    // Only release 0.4.0 reads the second number.
+    write_new_file(draft_path / kIdName, fmt::format("{:016x} {:016x}\n", export_id_, generate_random_id()));
     sync_parent_directory(draft_path / kIdName);
     std::error_code error;
     fs::rename(draft_path, state_path, error);
     if (error) fs::remove_all(draft_path);
     if (error && !fs::exists(state_path)) throw fs::filesystem_error("cannot rename", draft_path, error);
-    sync();
-    sync_parent_directory(fs::canonical(path_));
   }
-  const DirectoryIds ids = read_ids(path_);
-  if (ids.export_id != export_id) {
-    throw InputError(
-        fmt::format("{} holds the export of another run, format or selection; remove the directory, or "
-                    "name another one",
-                    path_.string()));
-  }
+  sync_ancestors(state_path);
+  check_export_id();
   fs::create_directory(staging_path_);
-  return ids.directory_id;
+}
+
+fs::path ExportDirectory::get_plan_path(std::uint64_t plan_id) const {
+  return path_ / kStateName / fmt::format("plan-{:016x}-{:016x}", export_id_, plan_id);
+}
+
+void ExportDirectory::record_plan(std::uint64_t plan_id, std::string_view content) const {
+  const fs::path path = get_plan_path(plan_id);
+  if (!fs::exists(path) || (!content.empty() && read_plan(plan_id) != content)) {
+    const fs::path draft_path = make_staged_path();
+    write_new_file(draft_path, content);
+    fs::rename(draft_path, path);
+  }
+  sync_parent_directory(path);
+}
+
+std::optional<std::string> ExportDirectory::read_plan(std::uint64_t plan_id) const {
+  return read_text(get_plan_path(plan_id));
+}
+
+void ExportDirectory::create_probe(std::uint64_t process_token) const {
+  const fs::path path = staging_path_ / fmt::format("{}{:016x}", kProbePrefix, process_token);
+  if (!fs::exists(path)) std::ignore = File::create_new(path);
+}
+
+std::set<std::uint64_t> ExportDirectory::list_probe_tokens() const {
+  std::set<std::uint64_t> tokens;
+  std::error_code error;  // Without the staging directory, nothing is proved.
+  for (const fs::directory_entry& entry : fs::directory_iterator(staging_path_, error)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kProbePrefix)) tokens.insert(std::strtoull(&name[kProbePrefix.size()], nullptr, 16));
+  }
+  return tokens;
 }
 
 fs::path ExportDirectory::make_staged_path() const {
   return staging_path_ / fmt::format("{:016x}.tmp", generate_random_id());
 }
 
-std::optional<std::string> ExportDirectory::read_marker() const {
-  std::ifstream file(get_path(kExportMarkerName));
-  std::ostringstream text;
-  return file && text << file.rdbuf() ? std::optional(text.str()) : std::nullopt;
+std::optional<std::string> ExportDirectory::read_marker() const { return read_text(get_path(kExportMarkerName)); }
+
+void ExportDirectory::revoke_other_jobs() const {
+  for (const fs::path& entry : list_entries(path_ / kStateName)) {
+    if (entry.filename().native().starts_with(kStagingPrefix) && entry != staging_path_) {
+      try_rename(entry, make_staged_path());
+    }
+  }
 }
 
-void ExportDirectory::discard_entry(const fs::path& path) const { try_rename(path, make_staged_path()); }
+void ExportDirectory::remove_staging() const {
+  std::error_code error;  // What remains is hidden, and the next export removes it.
+  fs::remove_all(staging_path_, error);
+}
 
-void ExportDirectory::remove_obsolete_files(std::string_view marker,
-                                            const std::function<bool(const std::string&)>& is_listed) const {
-  for (const fs::path& entry : list_entries(path_ / kStateName)) {
-    if (entry.filename() != kIdName && entry != staging_path_) discard_entry(entry);
-  }
-  if (const std::optional<std::string> stored = read_marker(); stored && *stored != marker) {
-    discard_entry(get_path(kExportMarkerName));
-    sync();
-  }
+void ExportDirectory::sync() const { sync_parent_directory(path_ / kStateName); }
+
+void ExportDirectory::remove_obsolete_files(const fs::path& trash_path, const FilePredicate& is_obsolete) const {
+  std::size_t foreign_count = 0;
+  bool has_removed_file = false;
   for (const fs::path& entry : list_entries(path_)) {
     const std::string name = entry.filename();
-    if (name.starts_with("part-") && !is_listed(name)) discard_entry(entry);
+    const std::optional<std::uint64_t> plan_id = parse_plan_id(name);
+    std::error_code error;  // Another host may remove it.
+    if (!plan_id || !fs::is_regular_file(fs::symlink_status(entry, error))) continue;
+    if (!fs::exists(get_plan_path(*plan_id))) {
+      ++foreign_count;
+    } else if (is_obsolete(name)) {
+      try_rename(entry, trash_path / name);
+      has_removed_file = true;
+    }
   }
+  if (has_removed_file) sync();
+  if (foreign_count == 0) return;
+  print_diagnostic(fmt::format("warning: {} also has {} files of another export, which {} does not list",
+                               path_.string(), foreign_count, kExportMarkerName));
 }
 
-void ExportDirectory::sync() const { File::open_for_reading(path_).sync(); }
-
-void ExportDirectory::commit_marker(std::string_view marker,
-                                    const std::function<void(std::uint64_t)>& check_files) const {
+void ExportDirectory::commit_marker(std::string_view marker, const FilePredicate& is_obsolete) const {
   const fs::path closing_path = fs::path(staging_path_).concat("-closing");
   // Another host may have renamed it, after which a restarted process can have created it again.
   std::error_code error;
   fs::rename(staging_path_, closing_path, error);
   if (!fs::exists(closing_path)) {
-    if (error && error != std::errc::no_such_file_or_directory) {
-      throw fs::filesystem_error("cannot rename", staging_path_, error);
-    }
+    if (error && !is_missing_file_error(error)) throw fs::filesystem_error("cannot rename", staging_path_, error);
     return;
   }
-  check_files(read_ids(path_).directory_id);
   try {
     const fs::path draft_path = closing_path / fmt::format("{:016x}.tmp", generate_random_id());
     if (read_marker() != marker) {
@@ -149,12 +211,13 @@ void ExportDirectory::commit_marker(std::string_view marker,
     }
   } catch (const std::system_error&) {
     // Another host that shares the directory removes closing_path once it has written the marker.
+    list_entries(path_);
     if (read_marker() != marker) throw;
   }
   sync();
-  // What remains after a failure is hidden, and the next export removes it.
+  remove_obsolete_files(closing_path, is_obsolete);
   fs::remove_all(closing_path, error);
-  fs::remove_all(staging_path_, error);
+  remove_staging();
 }
 
 }  // namespace rankscan::replay

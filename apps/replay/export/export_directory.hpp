@@ -2,18 +2,25 @@
 //
 // Every change of a visible file is a rename into or out of a hidden staging directory of one job. A job that commits
 // revokes all staging directories, so nothing that an earlier process does afterwards has an effect.
+//
+// A data file is the export's own only if its name has a plan that the directory has recorded for this export. No other
+// file is ever removed, and no file is removed before the marker has ceased to list it.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace rankscan::replay {
 
 inline constexpr std::string_view kExportMarkerName = "_export.json";
+
+[[noreturn]] void throw_other_export(const std::filesystem::path& path);
 
 // Throws InputError if the directory has files other than an export's, or, unless `allows_export`, a finished export.
 // Creates it, so that a path that is not writable fails here.
@@ -22,30 +29,44 @@ void check_export_directory(const std::filesystem::path& path, bool allows_expor
 // Failures are std::system_error.
 class ExportDirectory {
  public:
-  // `job_id` is equal on all hosts, and differs between jobs.
-  ExportDirectory(std::filesystem::path path, std::uint64_t job_id);
+  // Whether to remove a data file of this export, by its name.
+  using FilePredicate = std::function<bool(const std::string&)>;
 
-  // Assigns the directory to `export_id`, and creates the staging directory. Returns a random id, which hosts have in
-  // common only if they share the directory. Throws InputError if it has other files or another export.
-  std::uint64_t open_staging(std::uint64_t export_id) const;
+  // `job_id` is equal on all hosts, and differs between jobs.
+  ExportDirectory(std::filesystem::path path, std::uint64_t export_id, std::uint64_t job_id);
+
+  // Throws InputError if the directory is assigned to another export, or has the marker of another.
+  void check_export_id() const;
+  // Assigns the directory to the export, and creates the staging directory. Throws InputError if it has other files or
+  // another export.
+  void open_staging() const;
+
+  // It precedes the first file of the plan, and an empty `content` replaces no earlier record.
+  void record_plan(std::uint64_t plan_id, std::string_view content) const;
+  [[nodiscard]] std::optional<std::string> read_plan(std::uint64_t plan_id) const;
+
+  // Only a process that shares this directory sees the probe, because no copy has this job's staging directory.
+  void create_probe(std::uint64_t process_token) const;
+  [[nodiscard]] std::set<std::uint64_t> list_probe_tokens() const;
 
   [[nodiscard]] std::filesystem::path get_path(std::string_view name) const { return path_ / name; }
   // A new name in the staging directory.
   [[nodiscard]] std::filesystem::path make_staged_path() const;
   [[nodiscard]] std::optional<std::string> read_marker() const;
 
-  // Revokes all other staging directories. Then removes the marker unless it is `marker`, and each data file
-  // that is_listed(name) rejects.
-  void remove_obsolete_files(std::string_view marker, const std::function<bool(const std::string&)>& is_listed) const;
+  void revoke_other_jobs() const;
+  void remove_staging() const;
   void sync() const;
-  // Revokes this job's staging directory, and writes the marker unless check_files(directory_id) throws. Does nothing
-  // if the job has not opened this directory.
-  void commit_marker(std::string_view marker, const std::function<void(std::uint64_t)>& check_files) const;
+  // Revokes this job's staging directory, writes the marker, and then removes the obsolete data files. Does nothing if
+  // the job has not opened this directory, or has been revoked.
+  void commit_marker(std::string_view marker, const FilePredicate& is_obsolete) const;
 
  private:
-  void discard_entry(const std::filesystem::path& path) const;
+  [[nodiscard]] std::filesystem::path get_plan_path(std::uint64_t plan_id) const;
+  void remove_obsolete_files(const std::filesystem::path& trash_path, const FilePredicate& is_obsolete) const;
 
   std::filesystem::path path_;
+  std::uint64_t export_id_;
   std::filesystem::path staging_path_;
 };
 

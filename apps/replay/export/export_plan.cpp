@@ -2,10 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/field_codec.hpp"
-#include "replay/export/export_directory.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/parquet_helper.hpp"
 #include "system/random_id.hpp"
@@ -13,12 +10,18 @@
 namespace rankscan::replay {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
 // Change it with the bytes of the files, so that no file of another version is reused.
 constexpr std::string_view kExportVersion = "rankscan-export 3";
 
-const char* get_format_name(ExportFormat format) { return format == ExportFormat::kParquet ? "parquet" : "csv"; }
+// The zeros are a part of the names that release 0.4.0 has given to its files.
+struct PlanIdFields {
+  const ExportPlan& plan;
+  std::array<std::uint64_t, 3> zeros{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.plan.run, self.plan.encoder_version, self.plan.files, self.plan.export_id, self.zeros);
+  }
+};
 
 // Reads all output, to cut it between steps and to count the records before each cut.
 std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource& source, std::uint64_t range_bytes) {
@@ -41,34 +44,20 @@ std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource&
   return files;
 }
 
-std::string format_sql_type(const Column& column) {
-  const char* const integer_name = column.precision == 8    ? "TINYINT"
-                                   : column.precision == 16 ? "SMALLINT"
-                                   : column.precision == 32 ? "INTEGER"
-                                                            : "BIGINT";
-  switch (column.type) {
-    case ColumnType::kSigned:
-      return integer_name;
-    case ColumnType::kUnsigned:
-      return fmt::format("U{}", integer_name);
-    case ColumnType::kFloat:
-      return column.precision == 32 ? "FLOAT" : "DOUBLE";
-    case ColumnType::kDecimal:
-      return fmt::format("DECIMAL({},{})", column.precision, column.scale);
-    case ColumnType::kTimestamp:
-      return "TIMESTAMP_NS";
-    default:
-      return "VARCHAR";
-  }
-}
-
-std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
-
 }  // namespace
 
 std::string get_encoder_version(ExportFormat format) {
   return fmt::format("{}, {}", kExportVersion, format == ExportFormat::kParquet ? check_parquet_helper() : "CSV");
 }
+
+std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& content,
+                                const std::vector<ExportFile>& files) {
+  return hash_object(std::array{output.get_run_id(), output.get_digest(), hash_bytes(output.get_carry()),
+                                hash_bytes(encode_fields(content)),
+                                content.is_local ? hash_bytes(encode_fields(files)) : 0});
+}
+
+std::uint64_t compute_plan_id(const ExportPlan& plan) { return hash_bytes(encode_fields(PlanIdFields{plan})); }
 
 ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::string encoder_version,
                             std::uint64_t range_bytes) {
@@ -86,60 +75,11 @@ ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& cont
   }
   // A file without rows still has the columns.
   if (plan.files.empty()) plan.files.push_back({.range = {.end_step = 0}});
-  plan.export_id = hash_object(std::array{output.get_run_id(), output.get_digest(), hash_bytes(output.get_carry()),
-                                          hash_bytes(encode_fields(content)),
-                                          content.is_local ? hash_bytes(encode_fields(plan.files)) : 0});
-  plan.plan_id = hash_bytes(encode_fields(plan));
+  plan.export_id = compute_export_id(output, content, plan.files);
+  plan.plan_id = compute_plan_id(plan);
+  if (!plan.run.totals) plan.content_hash = output.compute_content_hash();
   plan.job_id = generate_random_id();
   return plan;
-}
-
-std::string format_file_name(const ExportPlan& plan, ExportFormat format, std::size_t file_index) {
-  return fmt::format("part-{:016x}-{:05}.{}", plan.plan_id, file_index, get_format_name(format));
-}
-
-std::string format_marker(const ExportPlan& plan, const ExportContent& content, std::span<const ExportedFile> files) {
-  std::uint64_t row_count = 0;
-  Json file_list = Json::array();
-  for (const ExportedFile& file : files) {
-    row_count += file.row_count;
-    file_list.push_back({{"name", format_file_name(plan, content.format, file_list.size())},
-                         {"host", file.host},
-                         {"directory", file.directory},
-                         {"row_count", file.row_count},
-                         {"byte_count", file.byte_count},
-                         {"xxh3", format_id(file.checksum)},
-                         {"record_count", file.totals.record_count},
-                         {"digest", format_id(file.totals.digest)}});
-  }
-  Json columns = Json::object();
-  const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
-  for (const Column& column : source->get_schema()) columns[column.name] = format_sql_type(column);
-  const Json marker{{"format", "rankscan-export"},
-                    {"version", 1},
-                    {"file_format", get_format_name(content.format)},
-                    {"is_local", content.is_local},
-                    {"books", content.selection.books},
-                    {"accounts", content.selection.accounts},
-                    {"row_count", row_count},
-                    {"columns", std::move(columns)},
-                    {"files", std::move(file_list)}};
-  return marker.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
-}
-
-std::map<std::string, ExportedFile> parse_marker_files(std::string_view marker) try {
-  const auto parse_id = [](const Json& value) { return std::stoull(value.get<std::string>(), nullptr, 16); };
-  std::map<std::string, ExportedFile> files;
-  const Json object = Json::parse(marker);
-  for (const Json& file : object.at("files")) {
-    files[file.at("name")] = {.row_count = file.at("row_count"),
-                              .byte_count = file.at("byte_count"),
-                              .checksum = parse_id(file.at("xxh3")),
-                              .totals = {file.at("record_count"), parse_id(file.at("digest"))}};
-  }
-  return files;
-} catch (const std::exception&) {
-  return {};
 }
 
 }  // namespace rankscan::replay

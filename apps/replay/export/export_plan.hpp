@@ -1,7 +1,5 @@
-// The division of an export into files, and the marker that lists them; see docs/reference/output-directory.md.
+// The division of an export into files; see docs/reference/output-directory.md.
 #pragma once
-
-#include <map>
 
 #include "replay/export/record_source.hpp"
 
@@ -38,10 +36,12 @@ struct ExportPlan {
   std::uint64_t plan_id = 0;         // Determines the names and the bytes of the files.
   std::uint64_t job_id = 0;          // Random.
   std::uint64_t attempt_number = 0;  // See ExportOptions.
+  // Of a program's own records, which neither the run's identity nor its digest need to cover.
+  std::optional<std::uint64_t> content_hash{};
 
   static auto get_fields(auto& self) {
     return std::tie(self.run, self.encoder_version, self.files, self.export_id, self.plan_id, self.job_id,
-                    self.attempt_number);
+                    self.attempt_number, self.content_hash);
   }
 };
 
@@ -50,26 +50,9 @@ struct ExportPlan {
 // Each file has about `range_bytes` of stored output.
 [[nodiscard]] ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content,
                                           std::string encoder_version, std::uint64_t range_bytes);
-[[nodiscard]] std::string format_file_name(const ExportPlan& plan, ExportFormat format, std::size_t file_index);
-
-struct ExportedFile {
-  std::string host;
-  std::string directory;
-  std::uint64_t directory_id = 0;
-  std::uint64_t row_count = 0;
-  std::uint64_t byte_count = 0;
-  std::uint64_t checksum = 0;
-  RecordTotals totals{};
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.host, self.directory, self.directory_id, self.row_count, self.byte_count, self.checksum,
-                    self.totals);
-  }
-};
-
-[[nodiscard]] std::string format_marker(const ExportPlan& plan, const ExportContent& content,
-                                        std::span<const ExportedFile> files);
-// Returns the counts and checksums of its files by name, or none if the marker is malformed.
-[[nodiscard]] std::map<std::string, ExportedFile> parse_marker_files(std::string_view marker);
+// `files` counts only for ExportContent::is_local.
+[[nodiscard]] std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& content,
+                                              const std::vector<ExportFile>& files);
+[[nodiscard]] std::uint64_t compute_plan_id(const ExportPlan& plan);
 
 }  // namespace rankscan::replay

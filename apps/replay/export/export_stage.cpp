@@ -1,248 +1,23 @@
 #include "replay/export/export_stage.hpp"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <climits>
-#include <mutex>
-#include <set>
 
 #include "base/field_codec.hpp"
-#include "replay/export/export_directory.hpp"
-#include "replay/export/file_exporter.hpp"
+#include "rankscan/builtin_operators.hpp"
+#include "replay/export/host_export.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/input_error.hpp"
 #include "system/diagnostic.hpp"
-#include "system/random_id.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::uint64_t get_process_token() {
-  static const std::uint64_t token = generate_random_id();
-  return token;
-}
-
-// Inside a loop, a recovery repeats export_records with the summaries of the finished tasks. They therefore have all
-// that the commit needs.
-struct TaskSummary {
-  ExportedFile file{};
-  std::string staged_path{};   // Empty if an earlier job's file is intact.
-  bool is_unreadable = false;  // There is no file, and another host must try its copy of the output.
-  std::uint64_t process_token = get_process_token();
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.file, self.staged_path, self.is_unreadable, self.process_token);
-  }
-};
-
-template <typename Value>
-Value decode_summary(const TaskResult& result) {
-  Value value;
-  if (!FieldReader(result.summary).read(value)) throw InputError("the summary of an export task is malformed");
-  return value;
-}
-
-// Returns nullopt if a file is missing.
-std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResult> results) {
-  std::vector<ExportedFile> files;
-  for (const TaskResult& result : results) {
-    auto summary = decode_summary<TaskSummary>(result);
-    if (summary.is_unreadable) return std::nullopt;
-    files.push_back(std::move(summary.file));
-  }
-  return files;
-}
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
-// This host's output, opened at its first use.
-class HostOutput {
- public:
-  explicit HostOutput(const ExportOptions& options) : options_(options) {}
-
-  // Returns null if it cannot be opened.
-  const SavedOutput* try_open() {
-    std::call_once(open_flag_, [this] {
-      try {
-        output_ = options_.open_output();
-      } catch (const std::runtime_error& error) {
-        error_ = error.what();
-      }
-    });
-    return output_ ? &*output_ : nullptr;
-  }
-  const SavedOutput& open() {
-    const SavedOutput* const output = try_open();
-    if (output == nullptr) throw UnreadableOutput(error_);
-    return *output;
-  }
-  [[nodiscard]] const std::string& get_error() const { return error_; }
-
- private:
-  const ExportOptions& options_;
-  std::once_flag open_flag_;
-  std::optional<SavedOutput> output_;
-  std::string error_;
-};
-
-// What the process that runs a host's tasks does. The other ranks call none of its methods.
-class HostExport {
- public:
-  HostExport(const ExportOptions& options, const ExportPlan& plan, HostOutput& output, bool is_only_host)
-      : options_(options), plan_(plan), output_(output), is_only_host_(is_only_host) {}
-
-  void remove_staged_files() {
-    std::error_code error;
-    for (const fs::path& path : staged_paths_) fs::remove(path, error);
-  }
-
-  // Prepares the next round.
-  void adopt_results(std::span<const TaskResult> results) {
-    for (std::size_t index = 0; index < results.size(); ++index) {
-      auto summary = decode_summary<TaskSummary>(results[index]);
-      if (summary.process_token != get_process_token()) continue;
-      if (summary.is_unreadable) {
-        unreadable_indices_.insert(index);
-      } else {
-        intact_files_[index] = std::move(summary);
-      }
-    }
-  }
-
-  TaskLocality get_locality(std::size_t index) {
-    std::call_once(open_flag_, [this] { open_directory(); });
-    const std::scoped_lock lock(mutex_);
-    if (intact_files_.contains(index)) return TaskLocality::kPreferred;
-    if (is_only_host_) return TaskLocality::kAvailable;
-    const SavedOutput* const output = output_.try_open();
-    const OutputRange& range = plan_.files[index].range;
-    // A range without partitions was planned on a host that has all output.
-    const bool has_range = output != nullptr && !unreadable_indices_.contains(index) &&
-                           std::ranges::all_of(range.partition_count != 0 ? std::span(&range, 1) : list_all_ranges(),
-                                               std::bind_front(&SavedOutput::contains_range, output));
-    return has_range ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
-  }
-
-  // A task whose copy of the output is unreadable fails the stage only in the round of its last copy.
-  std::vector<std::byte> run_task(const TaskContext& context, std::uint64_t round) {
-    const std::size_t index = context.task_index;
-    try {
-      std::optional<TaskSummary> summary = find_intact_file(index);
-      if (!summary) summary = write_file(context);
-      summary->file.host = get_host_name();
-      summary->file.directory = fs::absolute(options_.directory);
-      summary->file.directory_id = directory_id_;
-      return encode_fields(*summary);
-    } catch (const UnreadableOutput& error) {
-      if (is_only_host_ || round + 1 >= plan_.files[index].copy_count) throw;
-      std::call_once(warning_flag_, print_diagnostic, fmt::format("warning: {}; exporting another copy", error.what()));
-      return encode_fields(TaskSummary{.is_unreadable = true});
-    }
-  }
-
-  // Afterwards this host's directory has no file that the results assign to another.
-  void publish_files(std::span<const TaskResult> results) {
-    const std::optional<std::vector<ExportedFile>> files = collect_files(results);
-    if (!files) return;
-    RecordTotals totals;
-    std::set<std::string> listed_names;
-    for (std::size_t index = 0; index < files->size(); ++index) {
-      totals += (*files)[index].totals;
-      if ((*files)[index].directory_id == directory_id_) listed_names.insert(get_file_name(index));
-    }
-    if (!options_.content.is_local) check_totals(plan_.run, totals);
-    directory_.remove_obsolete_files(format_marker(plan_, options_.content, *files),
-                                     [&](const std::string& name) { return listed_names.contains(name); });
-    for (std::size_t index = 0; index < results.size(); ++index) {
-      const auto summary = decode_summary<TaskSummary>(results[index]);
-      if (summary.process_token != get_process_token()) continue;
-      const fs::path path = directory_.get_path(get_file_name(index));
-      // An earlier call may have renamed it. A missing file must fail this stage, before any host writes the marker.
-      if (fs::exists(summary.staged_path) || !fs::exists(path)) fs::rename(summary.staged_path, path);
-    }
-    directory_.sync();
-  }
-
- private:
-  [[nodiscard]] std::string get_file_name(std::size_t index) const {
-    return format_file_name(plan_, options_.content.format, index);
-  }
-
-  void open_directory() {
-    if (options_.encoder_version != plan_.encoder_version) {
-      throw InputError(fmt::format("{} exports with {}, but another host with {}; all hosts need the same version",
-                                   get_host_name(), options_.encoder_version, plan_.encoder_version));
-    }
-    directory_id_ = directory_.open_staging(plan_.export_id);
-    const std::map<std::string, ExportedFile> files = parse_marker_files(directory_.read_marker().value_or(""));
-    for (std::size_t index = 0; index < plan_.files.size() && !files.empty(); ++index) {
-      const auto entry = files.find(get_file_name(index));
-      if (entry == files.end() || !fs::exists(directory_.get_path(entry->first))) continue;
-      intact_files_.emplace(index, TaskSummary{entry->second});
-    }
-  }
-
-  std::span<const OutputRange> list_all_ranges() {
-    const SavedOutput& output = output_.open();
-    if (all_ranges_.empty() && output.has_commit_record()) {
-      for (const StoredOutputRange& stored : output.divide_output(UINT64_MAX)) all_ranges_.push_back(stored.range);
-    }
-    return all_ranges_;
-  }
-
-  // One that an earlier job has committed, or that this process has written in an earlier round.
-  std::optional<TaskSummary> find_intact_file(std::size_t index) {
-    std::optional<TaskSummary> summary;
-    {
-      const std::scoped_lock lock(mutex_);
-      if (auto node = intact_files_.extract(index)) summary = std::move(node.mapped());
-    }
-    if (!summary) return std::nullopt;
-    const bool is_staged = !summary->staged_path.empty();
-    const fs::path path = is_staged ? fs::path(summary->staged_path) : directory_.get_path(get_file_name(index));
-    return is_file_intact(path, summary->file) ? summary : std::nullopt;
-  }
-
-  TaskSummary write_file(const TaskContext& context) {
-    const fs::path path = directory_.make_staged_path();
-    std::unique_ptr<FileExporter> exporter;
-    {
-      const std::scoped_lock lock(mutex_);
-      staged_paths_.push_back(path);
-      exporter = std::move(exporters_[context.thread_index]);
-    }
-    if (!exporter) exporter = std::make_unique<FileExporter>(plan_, options_.content);
-    TaskSummary summary{exporter->write_file(output_.open(), plan_.files[context.task_index], path, context.stop_token),
-                        path};
-    const std::scoped_lock lock(mutex_);
-    exporters_[context.thread_index] = std::move(exporter);
-    return summary;
-  }
-
-  const ExportOptions& options_;
-  const ExportPlan& plan_;
-  HostOutput& output_;
-  bool is_only_host_;
-  ExportDirectory directory_{options_.directory, plan_.job_id};
-  std::once_flag open_flag_;
-  std::once_flag warning_flag_;
-  std::uint64_t directory_id_ = 0;
-
-  std::mutex mutex_;                                 // For the members below. The first two are by task.
-  std::map<std::size_t, TaskSummary> intact_files_;  // Until their tasks have checked them.
-  std::set<std::size_t> unreadable_indices_;
-  std::vector<OutputRange> all_ranges_;
-  std::vector<fs::path> staged_paths_;
-  std::map<std::size_t, std::unique_ptr<FileExporter>> exporters_;  // Idle ones, by thread.
-};
+// Of files that are lost after they were written.
+constexpr std::uint64_t kMaxRepairCount = 8;
 
 TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
   return {.stage = std::move(stage),
@@ -265,17 +40,39 @@ Value run_on_output(Communicator& communicator, const ExportOptions& options, Ho
   };
   const auto run_task = [&](const TaskContext& /*context*/) { return encode_fields(function(output.open())); };
   const std::array tasks{Task{"the committed output"}};
-  return decode_summary<Value>(run_tasks(communicator, tasks, run_task, task_options).front());
+  return decode_fields<Value>(run_tasks(communicator, tasks, run_task, task_options).front().summary).value();
+}
+
+// Whether some host has all input of each file.
+bool is_plan_feasible(const ExportPlan& plan, const SavedOutput& output) {
+  std::vector<OutputRange> ranges(plan.files.size());
+  std::ranges::transform(plan.files, ranges.begin(), &ExportFile::range);
+  return output.are_ranges_undivided(ranges);
+}
+
+// Hosts divide the output differently. Another division would replace all committed files, and any gathered copies.
+ExportPlan prefer_committed_plan(ExportPlan plan, const ExportOptions& options, const SavedOutput& output) {
+  if (options.content.is_local || plan.files.front().first_offset) return plan;
+  const ExportDirectory directory(options.directory, plan.export_id, plan.job_id);
+  const std::optional<std::uint64_t> plan_id = parse_marker(directory.read_marker().value_or("")).plan_id;
+  const std::string record = plan_id ? directory.read_plan(*plan_id).value_or("") : "";
+  std::optional files = decode_fields<std::vector<ExportFile>>(std::as_bytes(std::span(record)));
+  if (!files) return plan;
+  ExportPlan committed = plan;
+  committed.files = std::move(*files);
+  committed.plan_id = compute_plan_id(committed);
+  return committed.plan_id == plan_id && is_plan_feasible(committed, output) ? committed : plan;
 }
 
 // The plan of an earlier attempt keeps its finished files, so it stays while some host has all input of each file.
-ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& options, HostOutput& output) {
+ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& options, HostOutput& output,
+                           std::uint64_t repair_count) {
   const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
     try {
       ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes);
       plan.attempt_number = options.attempt_number;
-      return plan;
+      return prefer_committed_plan(std::move(plan), options, saved);
     } catch (const Error& error) {
       if (!has_other_hosts || !saved.has_earlier_format()) throw;
       throw InputError(fmt::format(
@@ -285,12 +82,9 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
     }
   };
   for (std::uint64_t version = 0;; ++version) {
-    auto plan = run_on_output<ExportPlan>(communicator, options, output, fmt::format("plan {}", version), make_plan);
-    const auto is_feasible = [&](const SavedOutput& saved) {
-      std::vector<OutputRange> ranges(plan.files.size());
-      std::ranges::transform(plan.files, ranges.begin(), &ExportFile::range);
-      return saved.are_ranges_undivided(ranges);
-    };
+    auto plan = run_on_output<ExportPlan>(communicator, options, output,
+                                          fmt::format("plan {} after {} repairs", version, repair_count), make_plan);
+    const auto is_feasible = [&](const SavedOutput& saved) { return is_plan_feasible(plan, saved); };
     const std::string purpose = fmt::format("check {:016x} in attempt {}", plan.job_id, options.attempt_number);
     if (plan.attempt_number == options.attempt_number ||
         run_on_output<bool>(communicator, options, output, purpose, is_feasible)) {
@@ -300,7 +94,7 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
 }
 
 std::vector<ExportedFile> run_file_stages(Communicator& communicator, const ExportOptions& options,
-                                          const ExportPlan& plan, HostOutput& output) {
+                                          const ExportPlan& plan, HostExport& host) {
   std::vector<Task> tasks;
   for (const ExportFile& file : plan.files) {
     const OutputRange& range = file.range;
@@ -308,7 +102,6 @@ std::vector<ExportedFile> run_file_stages(Communicator& communicator, const Expo
                                  range.end_step - 1, range.partitions.empty() ? 0 : range.partitions.front()),
                      (range.end_step - range.first_step) * std::max<std::size_t>(range.partitions.size(), 1)});
   }
-  HostExport host(options, plan, output, communicator.get_host_count() == 1);
   for (std::uint64_t round = 0;; ++round) {
     TaskOptions task_options = make_task_options(options, "export");
     task_options.identity.emplace_back("export's round", fmt::format("{} of {:016x}", round, plan.job_id));
@@ -330,6 +123,56 @@ std::vector<ExportedFile> run_file_stages(Communicator& communicator, const Expo
   }
 }
 
+// Calls `function` in the process that runs each host's tasks.
+void run_on_each_host(Communicator& communicator, const ExportOptions& options, const ExportPlan& plan,
+                      std::string stage, const std::function<void()>& function) {
+  TaskOptions task_options = make_task_options(options, std::move(stage));
+  task_options.identity.emplace_back("export's job", fmt::format("{:016x}", plan.job_id));
+  task_options.commit_results = [&](std::span<const TaskResult> /*results*/) { function(); };
+  run_tasks(
+      communicator, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, task_options);
+}
+
+// Whether each file has a process in the job that has just seen it, and no host has lost its directory.
+bool are_all_files_present(Communicator& communicator, const ExportPlan& plan, const HostExport& host,
+                           const char* purpose) {
+  const auto sum_counts = [&] {
+    std::array<std::uint64_t, 2> counts{host.get_present_file_count(), host.has_lost_directory() ? 1U : 0U};
+    communicator.all_reduce(counts, counts, make_sum_operator<std::uint64_t>()).throw_if_failed();
+    return encode_fields(counts[0] == plan.files.size() && counts[1] == 0);
+  };
+  const StageOptions options{.stage = "export check",
+                             .identity = {{"purpose", fmt::format("{} of {:016x}", purpose, plan.job_id)}},
+                             .is_relocatable = true};
+  return decode_fields<bool>(run_stage(communicator, options, sum_counts)).value();
+}
+
+// Returns nullopt if files or a marker were lost after they had been written.
+std::optional<ExportSummary> try_export(Communicator& communicator, const ExportOptions& options,
+                                        std::uint64_t repair_count) {
+  HostOutput output(options);
+  const ExportPlan plan = run_plan_stages(communicator, options, output, repair_count);
+  HostExport host(options, plan, output, communicator.get_host_count() == 1);
+  const std::vector<ExportedFile> files = run_file_stages(communicator, options, plan, host);
+  if (!are_all_files_present(communicator, plan, host, "publication")) return std::nullopt;
+  if (options.before_marker) options.before_marker();
+  ExportSummary summary{.file_count = files.size(), .export_id = plan.export_id, .job_id = plan.job_id};
+  for (const ExportedFile& file : files) {
+    summary.row_count += file.row_count;
+    summary.byte_count += file.byte_count;
+  }
+  summary.make_marker = [plan, content = options.content, files] { return format_marker(plan, content, files); };
+  run_on_each_host(communicator, options, plan, "export marker", [&] {
+    const std::string marker = summary.make_marker();
+    if (options.on_marker) options.on_marker(marker);
+    host.commit_marker(marker, files);
+  });
+  run_on_each_host(communicator, options, plan, "export check",
+                   [&] { host.audit_files(summary.make_marker(), files); });
+  if (!are_all_files_present(communicator, plan, host, "audit")) return std::nullopt;
+  return summary;
+}
+
 }  // namespace
 
 void check_export(const fs::path& directory, const fs::path& output_directory, bool is_resumed) {
@@ -342,29 +185,13 @@ void check_export(const fs::path& directory, const fs::path& output_directory, b
 }
 
 ExportSummary export_records(Communicator& communicator, const ExportOptions& options) {
-  HostOutput output(options);
-  const ExportPlan plan = run_plan_stages(communicator, options, output);
-  const std::vector<ExportedFile> files = run_file_stages(communicator, options, plan, output);
-  // Every listed file now has its name, durably.
-  TaskOptions task_options = make_task_options(options, "export marker");
-  task_options.commit_results = [&](std::span<const TaskResult> /*results*/) {
-    const ExportDirectory directory(options.directory, plan.job_id);
-    directory.commit_marker(format_marker(plan, options.content, files), [&](std::uint64_t directory_id) {
-      for (std::size_t index = 0; index < files.size(); ++index) {
-        const fs::path path = directory.get_path(format_file_name(plan, options.content.format, index));
-        if (files[index].directory_id != directory_id || fs::file_size(path) == files[index].byte_count) continue;
-        throw InputError(fmt::format("{} has changed during the export", path.string()));
-      }
-    });
-  };
-  run_tasks(
-      communicator, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, task_options);
-  ExportSummary summary{files.size()};
-  for (const ExportedFile& file : files) {
-    summary.row_count += file.row_count;
-    summary.byte_count += file.byte_count;
+  for (std::uint64_t repair_count = 0; repair_count <= kMaxRepairCount; ++repair_count) {
+    if (const std::optional<ExportSummary> summary = try_export(communicator, options, repair_count)) return *summary;
+    if (communicator.rank() == 0) print_diagnostic("warning: files of the export were lost; writing them again");
   }
-  return summary;
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("files in {} were lost in {} attempts of the export; another program may be removing them",
+                          options.directory.string(), kMaxRepairCount + 1));
 }
 
 }  // namespace rankscan::replay

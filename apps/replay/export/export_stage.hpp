@@ -22,12 +22,19 @@ struct ExportOptions {
   std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
   std::uint64_t attempt_number = 0;
+  // Collective: what the marker also vouches for. It is called again if files are lost and written again.
+  std::function<void()> before_marker{};
+  // Called in the process that runs this host's tasks, before that writes the marker.
+  std::function<void(const std::string& marker)> on_marker{};
 };
 
 struct ExportSummary {
   std::uint64_t file_count = 0;
   std::uint64_t row_count = 0;
   std::uint64_t byte_count = 0;
+  std::uint64_t export_id = 0;  // As in ExportPlan, like the next.
+  std::uint64_t job_id = 0;
+  std::function<std::string()> make_marker{};  // The marker can be long, and most ranks do not need it.
 };
 
 // For the start of a job. Throws std::runtime_error if `directory` is not
@@ -35,8 +42,8 @@ struct ExportSummary {
 void check_export(const std::filesystem::path& directory, const std::filesystem::path& output_directory,
                   bool is_resumed);
 
-// Collective and idempotent: it keeps the intact files of an earlier marker. Its stages are "export plan", "export" and
-// "export marker". Throws Error.
+// Collective and idempotent: it keeps the intact files of an earlier marker. Its stages are "export plan", "export",
+// "export marker" and "export check". Throws Error.
 ExportSummary export_records(Communicator& communicator, const ExportOptions& options);
 
 }  // namespace rankscan::replay

@@ -6,7 +6,7 @@
 #include <stop_token>
 
 #include "base/aligned_buffer.hpp"
-#include "replay/export/export_plan.hpp"
+#include "replay/export/export_marker.hpp"
 #include "replay/export/table_encoder.hpp"
 
 namespace rankscan::replay {

@@ -27,17 +27,6 @@ constexpr std::size_t kNameLength = 32;
 // Killed owners leave their receipts behind. A live owner without its receipt can only fail needlessly.
 constexpr std::chrono::days kReceiptLifetime{7};
 
-// NFS reports ESTALE for a file that another client has removed.
-bool is_missing_file_error(const std::error_code& error) { return error.value() == ENOENT || error.value() == ESTALE; }
-
-// Returns false if `source` or the directory of `destination` does not exist.
-bool try_rename(const fs::path& source, const fs::path& destination) {
-  std::error_code error;
-  fs::rename(source, destination, error);
-  if (error && !is_missing_file_error(error)) throw fs::filesystem_error("cannot rename", source, destination, error);
-  return !error;
-}
-
 struct stat read_attributes(const fs::path& path) {
   struct stat attributes {};
   if (::stat(path.c_str(), &attributes) != 0) throw std::system_error(errno, std::generic_category(), path.string());
@@ -104,9 +93,30 @@ void change_all_entries(const fs::path& directory, const std::function<bool(cons
   }
 }
 
+// If this user may not give the file that group, the group that it has instead gets no more rights than other users.
+void copy_access_rights(const fs::path& source, const fs::path& destination) {
+  struct stat attributes {};
+  if (::stat(source.c_str(), &attributes) != 0) return;
+  mode_t mode = attributes.st_mode & ALLPERMS;
+  const bool has_group = ::chown(destination.c_str(), static_cast<uid_t>(-1), attributes.st_gid) == 0 ||
+                         read_attributes(destination).st_gid == attributes.st_gid;
+  if (!has_group) mode &= ~static_cast<mode_t>(S_IRWXG) | (mode & S_IRWXO) << 3U;
+  fs::permissions(destination, static_cast<fs::perms>(mode));
+}
+
 std::string format_hash_field(std::uint64_t text_hash) { return fmt::format(".{:016x}-", text_hash); }
 
 }  // namespace
+
+// NFS reports ESTALE for a file that another client has removed.
+bool is_missing_file_error(const std::error_code& error) { return error.value() == ENOENT || error.value() == ESTALE; }
+
+bool try_rename(const fs::path& source, const fs::path& destination) {
+  std::error_code error;
+  fs::rename(source, destination, error);
+  if (error && !is_missing_file_error(error)) throw fs::filesystem_error("cannot rename", source, destination, error);
+  return !error;
+}
 
 fs::path resolve_symbolic_links(const fs::path& path) {
   fs::path target_path = fs::weakly_canonical(fs::absolute(path));
@@ -149,9 +159,7 @@ StagedFile::StagedFile(const fs::path& target_path, std::uint64_t owner_id)
 bool StagedFile::try_publish(std::string_view text) const {
   try {
     File file = File::open_stream(path_);  // It does not create a file.
-    std::error_code error;
-    const fs::file_status status = fs::status(target_path_, error);
-    if (!error) fs::permissions(path_, status.permissions());
+    copy_access_rights(target_path_, path_);
     file.write_next(std::as_bytes(std::span(text)));
     file.sync();
   } catch (const std::system_error& error) {

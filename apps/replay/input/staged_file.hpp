@@ -13,6 +13,10 @@
 
 namespace rankscan::replay {
 
+[[nodiscard]] bool is_missing_file_error(const std::error_code& error);
+// Returns false if `source` or the directory of `destination` does not exist.
+bool try_rename(const std::filesystem::path& source, const std::filesystem::path& destination);
+
 // Also follows a link whose target does not exist.
 [[nodiscard]] std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path);
 // Creates an empty file with a random name in the directory of `target_path`, and returns its path.

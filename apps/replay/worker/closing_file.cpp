@@ -32,15 +32,15 @@ std::optional<std::uint64_t> read_closing_hash(const std::filesystem::path& path
   }
 }
 
+}  // namespace
+
+std::uint64_t hash_closing_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
 std::optional<std::filesystem::file_time_type> read_modification_time(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::file_time_type time = std::filesystem::last_write_time(path, error);
   return error ? std::nullopt : std::optional(time);
 }
-
-}  // namespace
-
-std::uint64_t hash_closing_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 void throw_closing_timeout(const ReplayConfig& config) {
   throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", config.closing_path,

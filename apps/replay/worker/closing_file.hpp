@@ -11,6 +11,7 @@
 namespace rankscan::replay {
 
 [[nodiscard]] std::uint64_t hash_closing_text(std::string_view text);
+[[nodiscard]] std::optional<std::filesystem::file_time_type> read_modification_time(const std::filesystem::path& path);
 [[noreturn]] void throw_closing_timeout(const ReplayConfig& config);
 
 // One attempt. The job must be known to have been running at some time between the construction and publish_books.

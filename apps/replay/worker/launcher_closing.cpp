@@ -10,8 +10,6 @@
 #include "replay/input/input_error.hpp"
 #include "replay/sequential_replay.hpp"
 #include "replay/worker/background_task.hpp"
-#include "system/clock.hpp"
-#include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
 #include "system/probe_process.hpp"
 
@@ -20,15 +18,13 @@ namespace {
 
 // Staged files that remain are harmless, so a blocked disk delays the launcher's exit by no more than this.
 constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
+// One process converts and replays them within seconds.
+constexpr std::uint64_t kMaxRecomputedEventCount = 10'000'000;
 
 // `access` owns its data, because it outlives a timeout.
 void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
   check_closing_directory_responds(config);
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), config.io_timeout_ns);
-  const std::shared_future<void> task = start_detached_task(std::move(access));
-  while (!wait_for_task(task, kMaxPollInterval)) {
-    if (get_monotonic_time() >= deadline) throw_closing_timeout(config);
-  }
+  if (!run_with_timeout(std::move(access), config.io_timeout_ns)) throw_closing_timeout(config);
 }
 
 // Returns nullopt unless `agreed` has the books.
@@ -41,7 +37,7 @@ std::optional<std::string> extract_books(const ResultSummary& agreed) {
 
 [[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
   throw InputError(
-      fmt::format("the job is complete, but this host had no ranks at its end and lacks the events to recompute the "
+      fmt::format("this host had no ranks at its end and lacks the events to recompute the "
                   "books for {}; copy the closing file from a host that had ranks: {}",
                   option, cause.what()));
 }
@@ -72,6 +68,7 @@ ResultSummary summarize_result(const Snapshot& result, const EventSource& source
                                std::uint64_t job_id) {
   const std::string text = format_books_file(source.list_closing_books(result.books));
   ResultSummary summary{result.digest, hash_closing_text(text), is_verified, result.step, job_id};
+  summary.event_count = source.get_event_count();
   summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
   if (summary.compressed_books.size() > kMaxSummaryBooksBytes) summary.compressed_books.clear();
   return summary;
@@ -125,7 +122,14 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
   }
   const bool needs_closing_file = *is_file_missing;
   std::optional<std::string> text = extract_books(agreed);
-  if ((needs_closing_file && !text) || (config.is_verified && !agreed.is_verified)) {
+  const bool needs_verification = config.is_verified && !agreed.is_verified;
+  if (needs_closing_file && !text && !needs_verification && agreed.event_count > kMaxRecomputedEventCount) {
+    throw std::runtime_error(
+        fmt::format("this host had no ranks at its end, and does not recompute the books from {} events; copy the "
+                    "closing file from a host that had ranks",
+                    agreed.event_count));
+  }
+  if ((needs_closing_file && !text) || needs_verification) {
     text = recompute_books(config, agreed, needs_closing_file ? "--closing" : "--verify", prepare_input);
   }
   if (!needs_closing_file) return;

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <sstream>
 #include <stdexcept>
+
+#include "base/assert.hpp"
+#include "base/field_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -16,24 +18,17 @@ constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 }  // namespace
 
 std::string format_result_summary(const ResultSummary& summary) {
-  return fmt::format("{:016x} {:016x} {:d} {:x} {:x} {:02x}", summary.digest, summary.books_hash, summary.is_verified,
-                     summary.step_count, summary.job_id, fmt::join(summary.compressed_books, ""));
+  return fmt::format("{:02x}", fmt::join(encode_fields(summary), ""));
 }
 
 std::optional<ResultSummary> parse_result_summary(const std::string& text) {
-  ResultSummary summary;
-  std::istringstream fields(text);
-  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified >> summary.step_count >>
-      summary.job_id;
-  if (!fields) return std::nullopt;
-  std::string digits;
-  fields >> digits;
-  for (std::size_t index = 0; index < std::min(digits.size() / 2, kMaxSummaryBooksBytes); ++index) {
+  std::vector<std::byte> bytes(std::min(text.size() / 2, kMaxSummaryBytes));
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
     std::uint8_t value = 0;
-    std::from_chars(&digits[2 * index], &digits[2 * index + 2], value, 16);
-    summary.compressed_books.push_back(std::byte{value});
+    if (std::from_chars(&text[2 * index], &text[2 * index + 2], value, 16).ec != std::errc()) return std::nullopt;
+    bytes[index] = std::byte{value};
   }
-  return summary;
+  return decode_fields<ResultSummary>(bytes);
 }
 
 ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) { enter_stage("start"); }
@@ -65,22 +60,15 @@ char* ReplayMonitor::get_result_slot(std::uint32_t slot) const noexcept {
   return reinterpret_cast<char*>(&progress_ + 1) + slot * kMaxResultBytes;
 }
 
-void ReplayMonitor::write_summary(const ResultSummary& summary) noexcept {
-  progress_.summary_digest = summary.digest;
-  progress_.summary_books_hash = summary.books_hash;
-  progress_.is_summary_verified = summary.is_verified;
-  progress_.summary_step_count = summary.step_count;
-  progress_.summary_job_id = summary.job_id;
-  std::ranges::copy(summary.compressed_books, progress_.summary_books.begin());
-  progress_.summary_books_bytes = summary.compressed_books.size();
-  progress_.has_summary = true;
+void ReplayMonitor::write_summary(const ResultSummary& summary) {
+  const std::vector<std::byte> bytes = encode_fields(summary);
+  RANKSCAN_ASSERT(bytes.size() <= kMaxSummaryBytes);
+  std::ranges::copy(bytes, progress_.summary.begin());
+  progress_.summary_bytes = bytes.size();
 }
 
 std::optional<ResultSummary> ReplayMonitor::read_summary() const {
-  if (!progress_.has_summary) return std::nullopt;
-  const std::span books = std::span(progress_.summary_books).first(progress_.summary_books_bytes);
-  return ResultSummary{progress_.summary_digest,     progress_.summary_books_hash, progress_.is_summary_verified,
-                       progress_.summary_step_count, progress_.summary_job_id,     {books.begin(), books.end()}};
+  return decode_fields<ResultSummary>(std::span(progress_.summary).first(progress_.summary_bytes));
 }
 
 void ReplayMonitor::on_verification(bool is_equal, double seconds) noexcept {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -26,6 +27,17 @@ struct alignas(8) ResultLocation {
 
 // A summary travels in each host's messages at the end of the job.
 inline constexpr std::size_t kMaxSummaryBooksBytes = 16 << 10;
+inline constexpr std::size_t kMaxSummaryMarkerBytes = 4 << 10;
+inline constexpr std::size_t kMaxSummaryBytes = 32 << 10;
+
+struct MarkerSummary {
+  std::uint64_t export_id = 0;  // As in ExportPlan, like the next.
+  std::uint64_t job_id = 0;
+  std::uint64_t hash = 0;                    // Of the marker's text.
+  std::vector<std::byte> compressed_text{};  // Empty if it is too long.
+
+  static auto get_fields(auto& self) { return std::tie(self.export_id, self.job_id, self.hash, self.compressed_text); }
+};
 
 // What every host learns with the outcome of a complete job, even if it has no ranks.
 struct ResultSummary {
@@ -36,8 +48,14 @@ struct ResultSummary {
   std::uint64_t job_id = 0;      // It is in the receipts of the closing file.
   // The text of the closing file, compressed, or empty. It spares a host that has lost its ranks a sequential replay.
   std::vector<std::byte> compressed_books{};
+  std::uint64_t event_count = 0;
+  std::vector<std::uint8_t> run_identity{};  // From ReplayWorkerOptions::encode_run_identity, with --output.
+  MarkerSummary marker{};                    // With --export.
 
-  friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
+  static auto get_fields(auto& self) {
+    return std::tie(self.digest, self.books_hash, self.is_verified, self.step_count, self.job_id, self.compressed_books,
+                    self.event_count, self.run_identity, self.marker);
+  }
 };
 
 [[nodiscard]] std::string format_result_summary(const ResultSummary& summary);
@@ -87,14 +105,12 @@ struct ReplayProgress {
   std::atomic<Verification> verification;
   std::atomic<double> verify_seconds;
   std::atomic<bool> has_closing_file;
-  std::atomic<bool> has_summary;
-  std::atomic<std::uint64_t> summary_digest;
-  std::atomic<std::uint64_t> summary_books_hash;
-  std::atomic<std::uint64_t> summary_step_count;
-  std::atomic<std::uint64_t> summary_job_id;
-  std::atomic<bool> is_summary_verified;
-  std::atomic<std::size_t> summary_books_bytes;
-  std::array<std::byte, kMaxSummaryBooksBytes> summary_books;
+  // Of the latest markers that this launcher's ranks may have written, as a ring.
+  std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
+  std::atomic<std::size_t> marker_count;
+  std::atomic<std::uint64_t> audited_marker_hash;  // Of the latest export that they have completed.
+  std::atomic<std::size_t> summary_bytes;
+  std::array<std::byte, kMaxSummaryBytes> summary;
   std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;
   std::array<char, 8192> error;
@@ -122,7 +138,7 @@ class ReplayMonitor {
   [[nodiscard]] bool has_result() const noexcept { return progress_.result.load().byte_count != 0; }
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
-  void write_summary(const ResultSummary& summary) noexcept;
+  void write_summary(const ResultSummary& summary);
   [[nodiscard]] std::optional<ResultSummary> read_summary() const;
   // Any number of ranks may call it. The first status is kept.
   void write_error(const Status& status);
@@ -148,6 +164,10 @@ class ReplayMonitor {
     progress_.partition_count = partition_count;
   }
 
+  void on_marker(std::uint64_t hash) noexcept {
+    progress_.marker_hashes[progress_.marker_count++ % progress_.marker_hashes.size()] = hash;
+  }
+
   // Only the reporting rank calls these.
   void enter_stage(std::string_view name) noexcept;
   void on_stage_progress(const StageProgress& stage_progress) noexcept;
@@ -157,6 +177,7 @@ class ReplayMonitor {
   void on_stop() noexcept { progress_.is_stopped = true; }
   void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
+  void on_export_audited(std::uint64_t marker_hash) noexcept { progress_.audited_marker_hash = marker_hash; }
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:

@@ -22,6 +22,7 @@
 #include "replay/worker/input_stages.hpp"
 #include "replay/worker/job_plan.hpp"
 #include "replay/worker/launcher_closing.hpp"
+#include "replay/worker/launcher_export.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
 #include "replay/worker/replay_report.hpp"
@@ -264,13 +265,27 @@ class ReplayWorker {
       });
     }
     if (samples_) verify_result(result);
-    if (!config_.export_directory.empty()) export_result();
-    enter_stage("closing");
-    final_tasks_.write_closing_file(is_reporter_ ? &result : nullptr, source);
-    if (is_reporter_) {
-      monitor_.write_summary(summarize_result(result, source, samples_.has_value(), communicator_.get_job_id()));
+    const auto write_closing_file = [&] {
+      enter_stage("closing");
+      final_tasks_.write_closing_file(is_reporter_ ? &result : nullptr, source);
+    };
+    std::optional<ExportSummary> exported;
+    if (config_.export_directory.empty()) {
+      write_closing_file();
+    } else {
+      exported = export_result(write_closing_file);
     }
+    if (is_reporter_) write_summary(result, exported);
     is_complete_ = true;
+  }
+
+  void write_summary(const Snapshot& result, const std::optional<ExportSummary>& exported) {
+    const EventSource& source = rules_->get_source();
+    ResultSummary summary = summarize_result(result, source, samples_.has_value(), communicator_.get_job_id());
+    if (!config_.output_directory.empty()) summary.run_identity = options_.encode_run_identity(config_, source);
+    if (exported) summary.marker = summarize_marker(*exported);
+    monitor_.on_export_audited(summary.marker.hash);
+    monitor_.write_summary(summary);
   }
 
   void enter_stage(std::string_view name) {
@@ -292,16 +307,20 @@ class ReplayWorker {
     throw std::runtime_error("--verify: the result differs from that of the sequential replay: " + *difference);
   }
 
-  void export_result() {
+  // The marker follows the closing file, so that it shows a complete night.
+  ExportSummary export_result(std::function<void()> write_closing_file) {
     const std::array<std::filesystem::path, 1> directories{config_.output_directory};
-    export_records(communicator_, {.open_output = [&] { return SavedOutput(directories); },
-                                   .directory = config_.export_directory,
-                                   .content = {config_.export_format},
-                                   .encoder_version = config_.encoder_version,
-                                   .is_stop_requested = is_stop_requested,
-                                   .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
-                                   .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
-                                   .attempt_number = communicator_.get_recovery_count()});
+    return export_records(
+        communicator_, {.open_output = [&] { return SavedOutput(directories); },
+                        .directory = config_.export_directory,
+                        .content = {config_.export_format},
+                        .encoder_version = config_.encoder_version,
+                        .is_stop_requested = is_stop_requested,
+                        .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
+                        .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
+                        .attempt_number = communicator_.get_recovery_count(),
+                        .before_marker = std::move(write_closing_file),
+                        .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); }});
   }
 
   [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {

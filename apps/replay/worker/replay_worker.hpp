@@ -19,6 +19,8 @@ struct ReplayWorkerOptions {
   std::function<void(const ReplayConfig&)> check_finished_output = [](const ReplayConfig&) {};
   // Throws InputError unless the content of a StoredRun::identity_file describes the replay of the other arguments.
   std::function<void(Bytes, const ReplayConfig&, const EventSource&)> check_stored_identity{};
+  // For the launchers whose ranks have not compared their output directory with this run.
+  std::function<std::vector<std::uint8_t>(const ReplayConfig&, const EventSource&)> encode_run_identity{};
 };
 
 // Returns the rank's exit status, which is 0 only if the replay is complete.

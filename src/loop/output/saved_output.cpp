@@ -90,6 +90,10 @@ std::span<const std::byte> SavedOutput::get_carry() const noexcept { return stat
 bool SavedOutput::has_earlier_format() const noexcept { return !state_->run.manifest.needs_commit_record; }
 bool SavedOutput::has_commit_record() const noexcept { return state_->local_output.has_value(); }
 
+std::optional<std::uint64_t> SavedOutput::compute_content_hash() const {
+  return state_->local_output ? hash_committed_output(state_->local_output->commit_record) : std::nullopt;
+}
+
 std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_bytes,
                                                           std::uint64_t min_range_count) const {
   return convert_errors([&] {

@@ -39,11 +39,12 @@ std::set<fs::path> list_data_files(const fs::path& directory) {
   return paths;
 }
 
-// Checks that the directories have one marker and exactly its files, and returns the rows of all files that it lists.
+// Checks that the directories have one marker, and no files but intact copies of those that it lists. Returns the rows
+// of all listed files.
 Rows read_export(const std::vector<fs::path>& directories) {
   const std::string marker = read_file(directories.front() / "_export.json");
   const Json object = Json::parse(marker);
-  std::map<fs::path, std::set<fs::path>> listed_paths;
+  std::map<fs::path, std::string> listed_texts;  // By name.
   Rows rows;
   for (const Json& file : object["files"]) {
     const fs::path path = fs::path(file["directory"].get<std::string>()) / file["name"].get<std::string>();
@@ -52,12 +53,14 @@ Rows read_export(const std::vector<fs::path>& directories) {
     EXPECT_EQ(file["byte_count"], text.size());
     EXPECT_EQ(file["row_count"], split_rows(text).size());
     rows.merge(split_rows(text));
-    listed_paths[path.parent_path()].insert(path);
+    listed_texts[path.filename()] = text;
   }
   EXPECT_EQ(object["row_count"], rows.size());
   for (const fs::path& directory : directories) {
     EXPECT_EQ(read_file(directory / "_export.json"), marker) << directory;
-    EXPECT_EQ(list_data_files(directory), listed_paths[directory]);
+    for (const fs::path& path : list_data_files(directory)) {
+      EXPECT_TRUE(listed_texts.contains(path.filename()) && read_file(path) == listed_texts[path.filename()]) << path;
+    }
   }
   return rows;
 }
@@ -157,6 +160,81 @@ TEST_F(ExportJob, ARerunKeepsIntactFilesAndReplacesTheOthers) {
   expect_all_rows();
 }
 
+// The copy includes the hidden state directory, as `cp -a` and `rsync -a` do.
+TEST_F(ExportJob, ARerunKeepsAnExportThatWasGatheredInOneDirectory) {
+  start_job();
+  const std::vector<fs::path> paths = expect_all_rows();
+  for (const int host : {1, 2}) {
+    fs::copy(paths[host], paths[0], fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  }
+  const std::set<fs::path> gathered_paths = list_data_files(paths[0]);
+  ASSERT_EQ(gathered_paths.size(), Json::parse(read_file(paths[0] / "_export.json"))["files"].size());
+  for (int rerun = 0; rerun < 2; ++rerun) {
+    start_job();
+    expect_all_rows();
+    EXPECT_EQ(list_data_files(paths[0]), gathered_paths);
+  }
+}
+
+TEST_F(ExportJob, HostsWithDifferentRunsExportNothing) {
+  start_job();
+  expect_all_rows();
+  fs::remove_all(get_output_path(1));
+  ASSERT_EQ(Subprocess({get_program_path("export_rank")}, {"OUTPUT=" + get_output_path(1).string(), "OTHER_RECORDS=1"})
+                .wait()
+                .exit_status,
+            0);
+  for (int host = 0; host < kHostCount; ++host) {
+    hosts[host] = std::make_unique<Subprocess>(
+        make_rankscan_command(
+            fmt::format("run -n 3 --nodes 3 --node-rank {} --rendezvous {} --job-name records", host,
+                        make_rendezvous()),
+            {"--key-file", key_file, "--state-directory", get_path("state"), "--", make_rankscan_command("").front(),
+             "records", get_output_path(host), "--export", get_path("mixed"), "--export-format", "csv"}),
+        std::vector<std::string>{"RANKSCAN_PROGRAM=records"});
+  }
+  for (const auto& [host, launcher] : hosts) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_NE(result.exit_status, 0) << result;
+    errors += result.standard_output + result.standard_error;
+  }
+  EXPECT_THAT(errors, HasSubstr("the hosts' output directories belong to different runs"));
+  EXPECT_FALSE(exists(get_path("mixed/_export.json")));
+}
+
+TEST_F(ExportJob, TheExportOfARunWithAnEqualIdentityAndOtherRecordsIsRefused) {
+  const auto run_export = [&](const std::string& name) {
+    return run_rankscan("records --export-format csv", {get_path(name), "--export", get_path("export")});
+  };
+  ASSERT_EQ(run_export("reference").exit_status, 0);
+  Subprocess({get_program_path("export_rank")}, {"OUTPUT=" + get_path("other").string(), "OTHER_RECORDS=1"}).wait();
+  EXPECT_THAT(run_export("other").standard_error, HasSubstr("holds the export of another run"));
+  EXPECT_TRUE(read_export({get_path("export")}) == split_rows(expected_text));
+}
+
+class LostExport : public ExportJob, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Calls, LostExport, testing::Bool(),
+                         [](const auto& call) { return call.param ? "nested" : "plain"; });
+
+TEST_P(LostExport, FilesThatARunningHostLosesBeforeItsMarkerAreWrittenAgain) {
+  is_nested = GetParam();
+  start_job("marker");
+  fs::remove_all(get_export_path(kFaultyHost));
+  fs::remove(get_path("hold"));
+  expect_all_rows();
+  EXPECT_THAT(errors, HasSubstr("files of the export were lost"));
+}
+
+TEST_P(LostExport, TheFilesOfAHostThatIsLostBeforeItsMarkerAreWrittenAgain) {
+  is_nested = GetParam();
+  start_job("marker");
+  kill_process_tree(*hosts[kFaultyHost]);
+  fs::remove_all(get_output_path(kFaultyHost));
+  fs::remove_all(get_export_path(kFaultyHost));
+  expect_all_rows({0, 2});
+}
+
 TEST_F(ExportJob, EachHostPrintsTheRecordsThatItStores) {
   start_job();
   expect_all_rows();
@@ -215,12 +293,11 @@ class ExportFaults : public ExportJob, public testing::WithParamInterface<std::t
   }
 };
 
-// A host that is lost after it has renamed its files may keep them, and the marker then lists them.
 TEST_P(ExportFaults, AKilledHostCostsOnlyTime) {
   start_until_hold();
   kill_process_tree(*hosts[kFaultyHost]);
   fs::remove_all(get_output_path(kFaultyHost));
-  if (!is_shared && std::get<0>(GetParam()) != "rename") fs::remove_all(get_export_path(kFaultyHost));
+  if (!is_shared) fs::remove_all(get_export_path(kFaultyHost));
   expect_all_rows({0, 2});
 }
 
@@ -263,6 +340,93 @@ TEST(ExportCommand, ExportsTheRunsOfEveryVersionWithTheColumnsThatTheyHave) {
     EXPECT_TRUE(read_export({directory.get_path()}) == split_rows(expected)) << arguments.front();
     EXPECT_EQ(expected.find(",price,") != std::string::npos, has_prices) << arguments.front();
   }
+}
+
+class RepeatedExport : public testing::Test {
+ protected:
+  [[nodiscard]] fs::path get_path(const std::string& name) const { return directory_.get_path() / name; }
+
+  [[nodiscard]] ProcessResult run_night(int seed, const std::string& export_name,
+                                        std::vector<std::string> command = {}) const {
+    std::ranges::copy(
+        make_rankscan_command(fmt::format("replay -n 2 --generate 1000 --seed {} --resume --export-format csv", seed),
+                              {"--output", get_path(fmt::format("run-{}", seed)), "--export", get_path(export_name)}),
+        std::back_inserter(command));
+    return Subprocess(command).wait();
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(RepeatedExport, KeepsAllFilesThatItHasNotCreated) {
+  ASSERT_EQ(run_night(1, "monday").exit_status, 0);
+  ASSERT_EQ(run_night(2, "tuesday").exit_status, 0);
+  fs::copy(get_path("tuesday"), get_path("monday"), fs::copy_options::recursive | fs::copy_options::skip_existing);
+  fs::create_directory(get_path("monday/part-reviewed"));
+  const std::string own_name = Json::parse(read_file(get_path("monday/_export.json")))["files"][0]["name"];
+  for (const std::string& name : {own_name + ".bak", std::string("part-reviewed/notes"), std::string("part-0.csv")}) {
+    std::ofstream(get_path("monday/" + name)) << name;
+  }
+  const auto read_all_files = [&] {
+    std::map<fs::path, std::string> texts;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(get_path("monday"))) {
+      if (entry.is_regular_file()) texts[entry.path()] = read_file(entry.path());
+    }
+    return texts;
+  };
+  auto texts = read_all_files();
+  const ProcessResult result = run_night(1, "monday");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("files of another export"));
+  EXPECT_TRUE(read_all_files() == texts);
+
+  fs::copy_file(get_path("tuesday/_export.json"), get_path("monday/_export.json"),
+                fs::copy_options::overwrite_existing);
+  texts = read_all_files();
+  EXPECT_THAT(run_night(1, "monday").standard_error, HasSubstr("holds the export of another run"));
+  EXPECT_TRUE(read_all_files() == texts);
+}
+
+TEST_F(RepeatedExport, RepairsEachDamagedNumberOfTheMarker) {
+  ASSERT_EQ(run_night(1, "export").exit_status, 0);
+  const std::string marker = read_file(get_path("export/_export.json"));
+  for (const char* name : {"row_count", "record_count", "digest", "export_id"}) {
+    std::string damaged = marker;
+    char& digit = damaged[damaged.find_first_of("0123456789", damaged.rfind(fmt::format("\"{}\": ", name)))];
+    digit = digit == '2' ? '3' : '2';
+    std::ofstream(get_path("export/_export.json")) << damaged;
+    const ProcessResult result = run_night(1, "export");
+    EXPECT_EQ(result.exit_status, 0) << name << result;
+    EXPECT_EQ(read_file(get_path("export/_export.json")), marker) << name;
+  }
+}
+
+TEST_F(RepeatedExport, SynchronisesEachAncestorWhereTheFileSystemCan) {
+  const auto fail_fsync = [&](int error, const std::string& name) -> std::vector<std::string> {
+    return {get_program_path("fail_fsync"), std::to_string(error), get_path(name)};
+  };
+  if (Subprocess({get_program_path("fail_fsync"), "0", "/", "true"}).wait().exit_status != 0) {
+    GTEST_SKIP() << "cannot intercept system calls";
+  }
+  const ProcessResult result = run_night(1, "x/y/export", fail_fsync(EIO, "x"));
+  EXPECT_THAT(result.standard_error, HasSubstr("Input/output error")) << result;
+  EXPECT_FALSE(exists(get_path("x/y/export/_export.json")));
+  EXPECT_EQ(run_night(1, "x/y/export", fail_fsync(EINVAL, "x/y/export")).exit_status, 0);
+}
+
+// Release 0.4.0 has written this export.
+TEST_F(RepeatedExport, ReusesTheFilesOfAnEarlierRelease) {
+  const fs::path stored = fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.4.0";
+  fs::copy(stored / "file-run-export", get_path("export"), fs::copy_options::recursive);
+  const fs::path path = *list_data_files(get_path("export")).begin();
+  fs::create_hard_link(path, get_path("link"));
+  const ProcessResult result =
+      run_rankscan("records --export-format csv", {stored / "file-run", "--export", get_path("export")});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(fs::equivalent(path, get_path("link")));
+  EXPECT_TRUE(read_export({get_path("export")}) ==
+              split_rows(run_rankscan("records --columns all", {stored / "file-run"}).standard_output));
 }
 
 TEST(ExportCommand, RefusesADirectoryWithOtherFilesOrAnotherExport) {

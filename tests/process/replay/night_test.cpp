@@ -6,6 +6,7 @@
 #include <fstream>
 #include <memory>
 #include <random>
+#include <sstream>
 
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
@@ -80,18 +81,23 @@ class Night : public testing::Test {
     for (int host = 0; host < kHostCount; ++host) start_host(host, options);
   }
 
-  // By offset.
+  // By offset. Two directories may have the same file.
   static std::map<std::uint64_t, std::string> read_export(const std::vector<std::filesystem::path>& directories) {
-    std::map<std::uint64_t, std::string> rows;
+    std::map<std::string, std::string> texts;  // By name.
     for (const std::filesystem::path& directory : directories) {
       EXPECT_TRUE(exists(directory / "_export.json")) << directory;
       for (const auto& entry : std::filesystem::directory_iterator(directory)) {
         if (entry.path().extension() != ".csv") continue;
-        std::ifstream stream(entry.path());
-        std::string line;
-        for (std::getline(stream, line); std::getline(stream, line);) {
-          EXPECT_TRUE(rows.emplace(std::stoull(line), line).second) << line << " is exported twice";
-        }
+        const std::string text = read_file(entry.path());
+        EXPECT_TRUE(texts.emplace(entry.path().filename(), text).first->second == text) << entry.path();
+      }
+    }
+    std::map<std::uint64_t, std::string> rows;
+    for (const auto& [name, text] : texts) {
+      std::istringstream stream(text);
+      std::string line;
+      for (std::getline(stream, line); std::getline(stream, line);) {
+        EXPECT_TRUE(rows.emplace(std::stoull(line), line).second) << line << " is exported twice";
       }
     }
     return rows;
@@ -113,12 +119,11 @@ class Night : public testing::Test {
       EXPECT_EQ(is_fifo(closing_path) ? fifo_reader_.value().wait().standard_output : read_file(closing_path),
                 read_file(get_path("all", "closing.csv")))
           << host;
-      // A host that has lost its ranks has no marker, or that of an export which the other hosts have repeated.
-      if (host == faulty_host_ && read_marker(host) != marker) continue;
       EXPECT_EQ(read_marker(host), marker) << host;
+      exports.push_back(get_path(host, "export"));
+      if (host == faulty_host_) continue;  // It has the result of an earlier attempt, or none.
       if (first_result.is_null()) first_result = parse_replay_result(result);
       EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
-      exports.push_back(get_path(host, "export"));
     }
     const std::map<std::uint64_t, std::string> rows = read_export(exports);
     EXPECT_EQ(rows.size(), expected["record_count"]);
@@ -361,6 +366,77 @@ TEST_F(Night, StatusNamesTheStageAndAStopInItCanBeResumed) {
   expect_complete_night();
 }
 
+TEST_F(Night, ExportFilesThatAreLostWhileTheBooksAreWrittenAreWrittenAgain) {
+  block_closing_file(2);
+  start_hosts();
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  for (int host = 0; host < kHostCount; ++host) {
+    EXPECT_FALSE(exists(get_path(host, "export/_export.json"))) << "the marker must follow the books of all hosts";
+    remove_all(get_path(host, "export"));
+  }
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(2, "closing.csv")});
+  expect_complete_night();
+}
+
+// After a complete night, hosts 0 and 1 run a further job, which host 2 joins only as a spare.
+class NightWithLateHost : public Night {
+ protected:
+  void SetUp() override {
+    start_hosts();
+    for (const auto& [host, launcher] : launchers_) ASSERT_EQ(launcher->wait().exit_status, 0);
+    for (const int host : {0, 1}) remove_all(get_path(host, "export"));
+    remove(get_path(0, "closing.csv"));
+  }
+
+  void run_without_host_2() {
+    block_closing_file(0);
+    const std::string options = "--resume --start-timeout 1s";
+    for (const int host : {0, 1}) start_host(host, options);
+    ASSERT_TRUE(wait_for_message(0, "starting without host 2"));
+    start_host(2, options);
+    ASSERT_TRUE(wait_for_message(2, "waits as a spare"));
+    fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
+    faulty_host_ = 2;
+  }
+
+  // Hosts 0 and 1 start again, with a corrected key.
+  void correct_trades() {
+    std::string trades = make_trades(0);
+    write_trades(0, trades.replace(trades.find("T7,"), 1, "U"));
+    for (const int host : {0, 1}) remove_all(get_path(host, "output"));
+  }
+
+  void expect_failure_of_host_2(const std::string& cause) {
+    const ProcessResult result = launchers_.extract(2).mapped()->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, testing::ContainsRegex("the job is complete, but .*" + cause));
+    expect_complete_night();
+  }
+};
+
+TEST_F(NightWithLateHost, ItGetsTheMarkerOfTheJob) {
+  const std::string earlier_marker = read_marker(2);
+  run_without_host_2();
+  expect_complete_night();
+  EXPECT_NE(read_marker(2), earlier_marker);
+}
+
+TEST_F(NightWithLateHost, ItFailsAloneWithTheRecordsOfAnotherRun) {
+  correct_trades();
+  remove_all(get_path(2, "export"));
+  run_without_host_2();
+  expect_failure_of_host_2("belongs to another run");
+}
+
+TEST_F(NightWithLateHost, ItFailsAloneWithTheExportOfAnotherRun) {
+  correct_trades();
+  remove_all(get_path(2, "output"));
+  const std::string earlier_marker = read_marker(2);
+  run_without_host_2();
+  expect_failure_of_host_2("holds the export of another run");
+  EXPECT_EQ(read_marker(2), earlier_marker);
+}
+
 class NightWithFullDirectory : public Night, public testing::WithParamInterface<const char*> {};
 
 // In "output", the first file that does not fit is that of a parsing task.
@@ -370,10 +446,16 @@ TEST_P(NightWithFullDirectory, ItsHostIsEvicted) {
   const std::filesystem::path path = get_path(1, GetParam());
   create_directory(path);
   wrappers_["1"] = {
-      "unshare", "--map-root-user", "--mount", "sh", "-c", R"(mount -t tmpfs -o size=64k tmpfs "$0" && exec "$@")",
+      "unshare", "--map-root-user",
+      "--mount", "sh",
+      "-c",      R"(mount -t tmpfs -o size=64k tmpfs "$0" && "$@" && cp -a "$0" "$0.tmp" && mv "$0.tmp" "$0.copy")",
       path};
   faulty_host_ = 1;
   start_hosts();
+  // The mount ends with the launcher.
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(path.string() + ".copy"); }))
+      << launchers_[1]->read_standard_error();
+  rename(path.string() + ".copy", path);
   EXPECT_EQ(expect_complete_night()["eviction_count"], 1);
 }
 

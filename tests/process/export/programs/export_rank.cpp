@@ -2,9 +2,11 @@
 //   OUTPUT, EXPORT     The directories. Without EXPORT there is no export.
 //   NESTED             If set, the export runs in the loop's on_finish, which a recovery repeats.
 //   RECORDS, METADATA  A file with the bytes of 12 extents, and their metadata. By default the records are Entry.
+//   OTHER_RECORDS      If set, the records differ, although the identity and the carry do not.
 //   HOLD, HOLD_FILE    At this point of the export the rank creates the file, and waits until it is removed.
 #include <fmt/core.h>
 
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -57,7 +59,7 @@ void run_loop(Communicator& communicator) {
     for (std::uint64_t index = 0; index < (context.step + context.partition + 1) % 5 * 10; ++index) {
       Entry entry;
       std::memset(static_cast<void*>(&entry), 0, sizeof(entry));
-      entry.flags = 200;
+      entry.flags = get_setting("OTHER_RECORDS").empty() ? 200 : 201;
       entry.balance_cents = ++state[0];
       entry.desk = {'=', 'a'};
       entry.map = {{{1, 2}, {3, -4}}};
@@ -69,8 +71,8 @@ void run_loop(Communicator& communicator) {
 }
 
 void hold_at(std::string_view point) {
-  static bool has_held = false;
-  if (point != get_setting("HOLD") || std::exchange(has_held, true)) return;
+  static std::atomic<bool> has_held = false;
+  if (point != get_setting("HOLD") || has_held.exchange(true)) return;
   std::ofstream(get_setting("HOLD_FILE")) << point;
   while (fs::exists(get_setting("HOLD_FILE"))) std::this_thread::sleep_for(std::chrono::milliseconds(5));
 }
@@ -95,7 +97,8 @@ void run_export(Communicator& communicator) {
                      .range_bytes = 16'000,
                      .is_stop_requested = hold_after_rename,
                      .on_progress = hold_in_stage,
-                     .attempt_number = get_setting("NESTED").empty() ? 0 : communicator.get_recovery_count()});
+                     .attempt_number = get_setting("NESTED").empty() ? 0 : communicator.get_recovery_count(),
+                     .on_marker = [](const std::string& /*marker*/) { hold_at("marker"); }});
   fmt::print("exported {} rows\n", summary.row_count);
 }
 

@@ -1,5 +1,6 @@
 #include "replay/export/export_directory.hpp"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -11,36 +12,72 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void publish_file(const ExportDirectory& directory, const std::string& name) {
+constexpr std::uint64_t kExportId = 7;
+
+std::string get_file_name(std::uint64_t plan_id) { return fmt::format("part-{:016x}-00000.csv", plan_id); }
+
+void publish_file(const ExportDirectory& directory, std::uint64_t plan_id) {
+  directory.open_staging();
+  directory.record_plan(plan_id, "plan");
   const fs::path path = directory.make_staged_path();
-  std::ofstream(path) << name;
-  directory.remove_obsolete_files(name, [&](const std::string& other_name) { return other_name == name; });
-  fs::rename(path, directory.get_path(name));
+  std::ofstream(path) << plan_id;
+  directory.revoke_other_jobs();
+  fs::rename(path, directory.get_path(get_file_name(plan_id)));
+}
+
+void commit_plan(const ExportDirectory& directory, std::uint64_t plan_id) {
+  directory.commit_marker(std::to_string(plan_id),
+                          [&](const std::string& name) { return name != get_file_name(plan_id); });
 }
 
 // The stale process belongs to the job that commits, or to an earlier one.
 TEST(ExportDirectory, AStaleProcessChangesNothingAfterACommit) {
   for (const std::uint64_t stale_job_id : {1, 2}) {
     const test::TemporaryDirectory root;
-    const ExportDirectory stale(root.get_path(), stale_job_id);
-    const std::uint64_t directory_id = stale.open_staging(7);
-    publish_file(stale, "part-old");
+    const ExportDirectory stale(root.get_path(), kExportId, stale_job_id);
+    publish_file(stale, 1);
     const fs::path stale_path = stale.make_staged_path();
     std::ofstream(stale_path) << "stale";
 
-    const ExportDirectory current(root.get_path(), 2);
-    EXPECT_EQ(current.open_staging(7), directory_id);
-    publish_file(current, "part-new");
-    current.commit_marker("part-new", [&](std::uint64_t id) { EXPECT_EQ(id, directory_id); });
+    const ExportDirectory current(root.get_path(), kExportId, 2);
+    publish_file(current, 2);
+    commit_plan(current, 2);
 
-    stale.remove_obsolete_files("part-old", [](const std::string& /*name*/) { return false; });
-    EXPECT_THROW(fs::rename(stale_path, stale.get_path("part-new")), fs::filesystem_error);
-    stale.commit_marker("part-old", [](std::uint64_t /*id*/) {});
-    EXPECT_EQ(current.read_marker(), "part-new");
-    EXPECT_EQ(test::read_file(current.get_path("part-new")), "part-new");
-    // The two files, the state directory and its id.
-    EXPECT_EQ(std::distance(fs::recursive_directory_iterator(root.get_path()), {}), 4);
+    stale.revoke_other_jobs();
+    EXPECT_THROW(fs::rename(stale_path, stale.get_path(get_file_name(2))), fs::filesystem_error);
+    commit_plan(stale, 1);
+    EXPECT_EQ(current.read_marker(), "2");
+    EXPECT_EQ(test::read_file(current.get_path(get_file_name(2))), "2");
+    // The two files, the state directory, its id and the two plans.
+    EXPECT_EQ(std::distance(fs::recursive_directory_iterator(root.get_path()), {}), 6);
   }
+}
+
+TEST(ExportDirectory, AnExportIsRemovedOnlyAfterItsReplacementIsCommitted) {
+  const test::TemporaryDirectory root;
+  const ExportDirectory first(root.get_path(), kExportId, 1);
+  publish_file(first, 1);
+  commit_plan(first, 1);
+  const ExportDirectory second(root.get_path(), kExportId, 2);
+  publish_file(second, 2);
+  EXPECT_EQ(second.read_marker(), "1");
+  EXPECT_TRUE(exists(second.get_path(get_file_name(1))));
+  second.commit_marker("2", [&](const std::string& name) {
+    EXPECT_EQ(second.read_marker(), "2");
+    return name == get_file_name(1);
+  });
+  EXPECT_FALSE(exists(second.get_path(get_file_name(1))));
+}
+
+TEST(ExportDirectory, ACopyOfADirectoryDoesNotSeeItsLaterProbes) {
+  const test::TemporaryDirectory root;
+  const ExportDirectory original(root.get_path() / "original", kExportId, 1);
+  original.open_staging();
+  fs::copy(root.get_path() / "original", root.get_path() / "copy", fs::copy_options::recursive);
+  original.create_probe(5);
+  EXPECT_EQ(ExportDirectory(root.get_path() / "original", kExportId, 1).list_probe_tokens(),
+            std::set<std::uint64_t>{5});
+  EXPECT_TRUE(ExportDirectory(root.get_path() / "copy", kExportId, 1).list_probe_tokens().empty());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Writers of one closing file that pause between the steps of their protocol.
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -62,6 +63,26 @@ class BooksReplacement : public testing::Test {
  private:
   std::uint64_t launcher_count_ = 0;
 };
+
+TEST_F(BooksReplacement, TheGroupKeepsItsRightsAndNoOtherGroupGetsThem) {
+  if (::geteuid() != 0) GTEST_SKIP() << "not applicable: only root can give a file to any group";
+  constexpr gid_t kGroupId = 4242;
+  const auto replace_books = [&] {
+    run_job("symbol,position,cash,fees\n");
+    end_launchers();
+    struct stat status {};
+    EXPECT_EQ(::stat(path.c_str(), &status), 0);
+    return std::pair(status.st_gid, status.st_mode & ALLPERMS);
+  };
+  replace_books();
+  ASSERT_EQ(::chown(path.c_str(), kUnprivilegedUserId, kGroupId), 0);
+  ASSERT_EQ(::chmod(path.c_str(), 0640), 0);
+  EXPECT_EQ(replace_books(), std::pair(kGroupId, 0640U));
+  ASSERT_EQ(::chown(path.c_str(), kUnprivilegedUserId, kGroupId), 0);
+  fs::permissions(directory, fs::perms::all);
+  ASSERT_EQ(::seteuid(kUnprivilegedUserId), 0);
+  EXPECT_EQ(replace_books(), std::pair(::getegid(), 0600U));
+}
 
 TEST_F(BooksReplacement, AWriterThatPausesBeforeItsRenameCannotReplaceLaterBooks) {
   ClosingWrite paused(make_config());

@@ -1,0 +1,244 @@
+#include "replay/export/host_export.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/field_codec.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/staged_file.hpp"
+#include "system/diagnostic.hpp"
+#include "system/random_id.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::uint64_t get_process_token() {
+  static const std::uint64_t token = generate_random_id();
+  return token;
+}
+
+HostExport::TaskSummary decode_summary(const TaskResult& result) {
+  std::optional summary = decode_fields<HostExport::TaskSummary>(result.summary);
+  if (!summary) throw InputError("the summary of an export task is malformed");
+  return std::move(*summary);
+}
+
+bool are_different(std::optional<std::uint64_t> first_hash, std::optional<std::uint64_t> second_hash) {
+  return first_hash && second_hash && first_hash != second_hash;
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+}  // namespace
+
+std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResult> results) {
+  std::vector<ExportedFile> files;
+  for (const TaskResult& result : results) {
+    HostExport::TaskSummary summary = decode_summary(result);
+    if (summary.is_unreadable) return std::nullopt;
+    files.push_back(std::move(summary.file));
+  }
+  return files;
+}
+
+const SavedOutput* HostOutput::try_open() {
+  std::call_once(open_flag_, [this] {
+    try {
+      output_ = options_.open_output();
+    } catch (const std::runtime_error& error) {
+      error_ = error.what();
+    }
+  });
+  return output_ ? &*output_ : nullptr;
+}
+
+const SavedOutput& HostOutput::open() {
+  const SavedOutput* const output = try_open();
+  if (output == nullptr) throw UnreadableOutput(error_);
+  return *output;
+}
+
+void HostExport::open_directory() {
+  if (options_.encoder_version != plan_.encoder_version) {
+    throw InputError(fmt::format("{} exports with {}, but another host with {}; all hosts need the same version",
+                                 get_host_name(), options_.encoder_version, plan_.encoder_version));
+  }
+  if (const SavedOutput* const output = output_.try_open();
+      output != nullptr &&
+      (compute_export_id(*output, options_.content, plan_.files) != plan_.export_id ||
+       (plan_.content_hash && are_different(output->compute_content_hash(), plan_.content_hash)))) {
+    throw InputError(
+        fmt::format("the hosts' output directories belong to different runs: that of {}, with the run_id {:016x}, has "
+                    "other records than that of the planning host",
+                    get_host_name(), output->get_run_id()));
+  }
+  directory_.open_staging();
+  const StoredMarker marker = parse_marker(directory_.read_marker().value_or(""));
+  if (marker.plan_id) {
+    const bool has_other_totals =
+        !options_.content.is_local && plan_.run.totals.value_or(marker.totals) != marker.totals;
+    if (has_other_totals || are_different(marker.content_hash, plan_.content_hash))
+      throw_other_export(options_.directory);
+    directory_.record_plan(*marker.plan_id, "");
+  }
+  const std::vector<std::byte> planned_files = encode_fields(plan_.files);
+  directory_.record_plan(plan_.plan_id, {reinterpret_cast<const char*>(planned_files.data()), planned_files.size()});
+  directory_.create_probe(get_process_token());
+  const auto is_present = [this](const auto& entry) { return fs::exists(directory_.get_path(entry.first)); };
+  had_all_files_ = marker.files.size() > 1 && std::ranges::all_of(marker.files, is_present);
+  const bool has_equal_records = plan_.run.totals || (marker.content_hash && marker.content_hash == plan_.content_hash);
+  if (marker.plan_id != plan_.plan_id || !has_equal_records) return;
+  for (std::size_t index = 0; index < plan_.files.size(); ++index) {
+    const auto entry = marker.files.find(get_file_name(index));
+    if (entry != marker.files.end() && is_present(*entry)) intact_files_.emplace(index, TaskSummary{entry->second});
+  }
+}
+
+TaskLocality HostExport::get_locality(std::size_t index) {
+  std::call_once(open_flag_, [this] { open_directory(); });
+  const std::scoped_lock lock(mutex_);
+  if (intact_files_.contains(index)) return TaskLocality::kPreferred;
+  if (is_only_host_) return TaskLocality::kAvailable;
+  const SavedOutput* const output = output_.try_open();
+  const OutputRange& range = plan_.files[index].range;
+  // A range without partitions was planned on a host that has all output.
+  const bool has_range = output != nullptr && !unreadable_indices_.contains(index) &&
+                         std::ranges::all_of(range.partition_count != 0 ? std::span(&range, 1) : list_all_ranges(),
+                                             std::bind_front(&SavedOutput::contains_range, output));
+  return has_range ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+}
+
+std::span<const OutputRange> HostExport::list_all_ranges() {
+  const SavedOutput& output = output_.open();
+  if (all_ranges_.empty() && output.has_commit_record()) {
+    for (const StoredOutputRange& stored : output.divide_output(UINT64_MAX)) all_ranges_.push_back(stored.range);
+  }
+  return all_ranges_;
+}
+
+std::vector<std::byte> HostExport::run_task(const TaskContext& context, std::uint64_t round) try {
+  std::optional<TaskSummary> summary = find_intact_file(context.task_index);
+  return encode_summary(summary ? std::move(*summary) : write_file(context));
+} catch (const UnreadableOutput& error) {
+  if (is_only_host_ || round + 1 >= plan_.files[context.task_index].copy_count) throw;
+  std::call_once(warning_flag_, print_diagnostic, fmt::format("warning: {}; exporting another copy", error.what()));
+  return encode_summary({.is_unreadable = true});
+}
+
+std::vector<std::byte> HostExport::encode_summary(TaskSummary summary) const {
+  summary.file.host = get_host_name();
+  summary.file.directory = fs::absolute(options_.directory);
+  summary.file.process_token = get_process_token();
+  return encode_fields(summary);
+}
+
+// One that an earlier job has committed, or that this process has written in an earlier round.
+std::optional<HostExport::TaskSummary> HostExport::find_intact_file(std::size_t index) {
+  std::optional<TaskSummary> summary;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (auto node = intact_files_.extract(index)) summary = std::move(node.mapped());
+  }
+  if (!summary) return std::nullopt;
+  const bool is_staged = !summary->staged_path.empty();
+  const fs::path path = is_staged ? fs::path(summary->staged_path) : directory_.get_path(get_file_name(index));
+  return is_file_intact(path, summary->file) ? summary : std::nullopt;
+}
+
+HostExport::TaskSummary HostExport::write_file(const TaskContext& context) {
+  const fs::path path = directory_.make_staged_path();
+  std::unique_ptr<FileExporter> exporter;
+  {
+    const std::scoped_lock lock(mutex_);
+    staged_paths_.push_back(path);
+    exporter = std::move(exporters_[context.thread_index]);
+  }
+  if (!exporter) exporter = std::make_unique<FileExporter>(plan_, options_.content);
+  TaskSummary summary{exporter->write_file(output_.open(), plan_.files[context.task_index], path, context.stop_token),
+                      path};
+  const std::scoped_lock lock(mutex_);
+  exporters_[context.thread_index] = std::move(exporter);
+  return summary;
+}
+
+void HostExport::adopt_results(std::span<const TaskResult> results) {
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    TaskSummary summary = decode_summary(results[index]);
+    if (summary.file.process_token != get_process_token()) continue;
+    if (summary.is_unreadable) {
+      unreadable_indices_.insert(index);
+    } else {
+      intact_files_[index] = std::move(summary);
+    }
+  }
+}
+
+void HostExport::remove_staged_files() {
+  std::error_code error;
+  for (const fs::path& path : staged_paths_) fs::remove(path, error);
+}
+
+void HostExport::publish_files(std::span<const TaskResult> results) {
+  const std::optional<std::vector<ExportedFile>> files = collect_files(results);
+  if (!files) return;
+  RecordTotals totals;
+  for (const ExportedFile& file : *files) totals += file.totals;
+  if (!options_.content.is_local) check_totals(plan_.run, totals);
+  sharing_tokens_ = directory_.list_probe_tokens();
+  has_lost_directory_ = !sharing_tokens_.contains(get_process_token());
+  if (has_lost_directory_) return;
+  directory_.revoke_other_jobs();
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const TaskSummary summary = decode_summary(results[index]);
+    if (summary.file.process_token != get_process_token() || summary.staged_path.empty()) continue;
+    // An earlier call may have renamed it. Any file that it replaces has had the same bytes, or is damaged.
+    try_rename(summary.staged_path, directory_.get_path(get_file_name(index)));
+  }
+  directory_.sync();
+  count_own_files(*files);
+}
+
+void HostExport::count_own_files(std::span<const ExportedFile> files) {
+  present_file_count_ = 0;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    std::error_code error;
+    if (files[index].process_token == get_process_token() &&
+        fs::file_size(directory_.get_path(get_file_name(index)), error) == files[index].byte_count) {
+      ++present_file_count_;
+    }
+  }
+}
+
+// A listed file that another directory's process has written is here if an operator has gathered the files.
+void HostExport::commit_marker(const std::string& marker, std::span<const ExportedFile> files) {
+  std::map<std::string, const ExportedFile*> listed_files;
+  for (std::size_t index = 0; index < files.size(); ++index) listed_files[get_file_name(index)] = &files[index];
+  directory_.commit_marker(marker, [&](const std::string& name) {
+    const auto listed = listed_files.find(name);
+    return listed == listed_files.end() || (!sharing_tokens_.contains(listed->second->process_token) &&
+                                            !is_file_intact(directory_.get_path(name), *listed->second));
+  });
+  const auto is_missing = [&](const auto& entry) {
+    return !sharing_tokens_.contains(entry.second->process_token) && !fs::exists(directory_.get_path(entry.first));
+  };
+  if (!had_all_files_ || std::ranges::none_of(listed_files, is_missing)) return;
+  print_diagnostic(fmt::format(
+      "warning: {} had all files of the export, but other hosts have replaced some; gather the listed files again",
+      options_.directory.string()));
+}
+
+void HostExport::audit_files(const std::string& marker, std::span<const ExportedFile> files) {
+  has_lost_directory_ = directory_.read_marker() != marker;
+  count_own_files(files);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,84 @@
+#include "replay/worker/launcher_export.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/duration.hpp"
+#include "replay/export/export_directory.hpp"
+#include "replay/export/export_marker.hpp"
+#include "replay/hash.hpp"
+#include "replay/input/binary/compression.hpp"
+#include "replay/worker/background_task.hpp"
+#include "replay/worker/closing_file.hpp"
+#include "system/diagnostic.hpp"
+#include "system/random_id.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// The checksums make a marker about this much shorter at most.
+constexpr std::size_t kMaxCompressionRatio = 32;
+
+// Returns false unless the directory has the agreed marker afterwards.
+bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agreed) try {
+  const std::optional<std::vector<std::byte>> bytes = decompress_bytes(agreed.compressed_text);
+  if (!bytes || bytes->empty()) return false;
+  const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  const StoredMarker marker = parse_marker(text);
+  directory.open_staging();
+  directory.record_plan(marker.plan_id.value(), "");
+  directory.commit_marker(text, [&](const std::string& name) { return !marker.files.contains(name); });
+  return directory.read_marker() == text;
+} catch (const std::system_error& error) {
+  print_diagnostic(fmt::format("warning: {}", error.what()));
+  return false;
+}
+
+}  // namespace
+
+std::uint64_t hash_marker(const std::string& marker) { return hash_bytes(std::as_bytes(std::span(marker))); }
+
+MarkerSummary summarize_marker(const ExportSummary& exported) {
+  const std::string marker = exported.make_marker();
+  MarkerSummary summary{exported.export_id, exported.job_id, hash_marker(marker)};
+  if (marker.size() > kMaxCompressionRatio * kMaxSummaryMarkerBytes) return summary;
+  summary.compressed_text = compress_bytes(std::as_bytes(std::span(marker)));
+  if (summary.compressed_text.size() > kMaxSummaryMarkerBytes) summary.compressed_text.clear();
+  return summary;
+}
+
+LauncherExport::LauncherExport(const ReplayConfig& config)
+    : directory_(config.export_directory), io_timeout_ns_(config.io_timeout_ns) {
+  if (!directory_.empty()) initial_time_ = read_modification_time(directory_ / kExportMarkerName);
+}
+
+void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const {
+  // A script may move a shared export once any host has exited.
+  if (directory_.empty() || progress.audited_marker_hash == agreed.hash) return;
+  const std::vector<std::uint64_t> own_hashes(progress.marker_hashes.begin(), progress.marker_hashes.end());
+  const auto update_directory = [agreed, own_hashes, path = directory_, initial_time = initial_time_] {
+    const ExportDirectory directory(path, agreed.export_id, generate_random_id());
+    const std::filesystem::path marker_path = directory.get_path(kExportMarkerName);
+    const std::optional<std::string> stored = directory.read_marker();
+    if (stored && hash_marker(*stored) == agreed.hash) return;
+    // The files that this host's ranks have left there may be what has filled the disk.
+    ExportDirectory(path, agreed.export_id, agreed.job_id).remove_staging();
+    directory.check_export_id();
+    if (stored && read_modification_time(marker_path) != initial_time &&
+        std::ranges::count(own_hashes, hash_marker(*stored)) == 0) {
+      throw std::runtime_error(fmt::format("{} is not this job's, and is kept because a later job may have written it",
+                                           marker_path.string()));
+    }
+    if (std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
+    if (stored && std::filesystem::remove(marker_path)) directory.sync();
+    print_diagnostic(
+        fmt::format("warning: this host had no ranks at the job's end, so {} has no {}; use that of a host with ranks",
+                    path.string(), kExportMarkerName));
+  };
+  if (run_with_timeout(update_directory, io_timeout_ns_)) return;
+  throw std::runtime_error(fmt::format("--export {} has blocked for {} (--io-timeout)", directory_.string(),
+                                       format_duration(io_timeout_ns_)));
+}
+
+}  // namespace rankscan::replay

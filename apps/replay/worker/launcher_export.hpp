@@ -1,0 +1,33 @@
+// A launcher's part of --export, for a host that may have missed the job's last attempt at it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "replay/config.hpp"
+#include "replay/export/export_stage.hpp"
+#include "replay/worker/replay_monitor.hpp"
+
+namespace rankscan::replay {
+
+[[nodiscard]] std::uint64_t hash_marker(const std::string& marker);
+// It has the marker itself if that is small enough.
+[[nodiscard]] MarkerSummary summarize_marker(const ExportSummary& exported);
+
+// It is constructed before the host joins the job.
+class LauncherExport {
+ public:
+  explicit LauncherExport(const ReplayConfig& config);
+
+  // Afterwards the export directory has the marker of the complete job, or none. Throws if it has another run's export,
+  // or a marker that a later job may have written, or if it blocks for --io-timeout.
+  void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
+
+ private:
+  std::filesystem::path directory_;
+  std::int64_t io_timeout_ns_;
+  std::optional<std::filesystem::file_time_type> initial_time_;  // Of the marker.
+};
+
+}  // namespace rankscan::replay
