@@ -14,9 +14,11 @@ namespace rankscan::mpi {
 
 struct NonblockingCall {
   Call call;
-  Request request;
+  std::shared_ptr<CommunicatorState> state;
+  std::uint64_t index = 0;  // Among the calls of `state`.
+  Request request{};
   MPI_Request handle = MPI_REQUEST_NULL;
-  Status status;
+  Status status{};
   int error_code = MPI_SUCCESS;
   // One is MPI's. The other is the progress engine's, until it has completed the request.
   std::atomic<int> reference_count = 2;

@@ -12,6 +12,7 @@
 #include "idle_work.hpp"
 #include "job.hpp"
 #include "mpi_error.hpp"
+#include "request_completion.hpp"
 
 namespace rankscan::mpi {
 namespace {
@@ -140,6 +141,7 @@ CommunicatorState& CommunicatorRegistry::create_state(MPI_Comm handle) {
 int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
   if (handle == nullptr || *handle == MPI_COMM_NULL || *handle == MPI_COMM_SELF) return mpi_function(handle);
   const FreedCommunicator freed{*handle, get_state(*handle).shared_from_this(), innermost_freed};
+  retain_error_handler(freed.handle, *freed.state);
   postponed_states_.insert_state(freed.handle, freed.state);
   innermost_freed = &freed;
   const int code = mpi_function(handle);

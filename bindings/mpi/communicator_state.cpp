@@ -34,8 +34,14 @@ std::shared_ptr<CommunicatorState> CommunicatorState::make_duplicate() {
   return duplicate;
 }
 
-void CommunicatorState::attach() noexcept {
-  const ScopedWaitLimit wait_limit(timeout_);
+void CommunicatorState::await_calls(std::uint64_t end_index) {
+  std::uint64_t current = awaited_end_index_;
+  while (current < end_index && !awaited_end_index_.compare_exchange_weak(current, end_index)) {
+  }
+}
+
+void CommunicatorState::attach(std::optional<std::uint64_t> call_index) noexcept {
+  const ScopedWaitLimit wait_limit(timeout_, [&] { return !call_index || is_awaited(*call_index); });
   try {
     const std::int64_t tag = derive_id(descriptor_.id, Derivation::kAttachment, attachment_count_++);
     attachment_ = &pool_.create_attachment(descriptor_.world_ranks, tag);

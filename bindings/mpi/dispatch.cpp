@@ -57,6 +57,7 @@ int report_error(MPI_Comm communicator, int code) {
 }
 
 Status execute_blocking_call(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
+  state.await_all_calls();
   wait_for_nonblocking_calls(state);
   if (state.needs_attachment()) state.attach();
   if (!state.get_failure().ok()) return state.get_failure();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <optional>
 #include <thread>
+#include <utility>
 
 #include "job.hpp"
 #include "rankscan/options.hpp"
@@ -15,7 +16,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-thread_local Clock::time_point wait_deadline = Clock::time_point::max();
+thread_local const ScopedWaitLimit* innermost_limit = nullptr;
 thread_local std::optional<Clock::time_point> library_thread_start_time;
 
 // A sleep adds at most an eighth to the time that the thread has waited, so thousands of such threads cost little.
@@ -26,13 +27,25 @@ void sleep_in_library_thread() {
 
 }  // namespace
 
-ScopedWaitLimit::ScopedWaitLimit(std::chrono::nanoseconds timeout)
-    : outer_deadline_(wait_deadline),
-      deadline_(timeout == kNoTimeout ? Clock::time_point::max() : Clock::now() + timeout) {
-  wait_deadline = std::min(wait_deadline, deadline_);
+ScopedWaitLimit::ScopedWaitLimit(std::chrono::nanoseconds timeout, std::function<bool()> has_started)
+    : outer_(std::exchange(innermost_limit, this)), timeout_(timeout), has_started_(std::move(has_started)) {
+  static_cast<void>(has_expired());  // It sets the deadline.
 }
 
-ScopedWaitLimit::~ScopedWaitLimit() { wait_deadline = outer_deadline_; }
+ScopedWaitLimit::~ScopedWaitLimit() { innermost_limit = outer_; }
+
+bool ScopedWaitLimit::has_expired() const {
+  if (timeout_ == kNoTimeout) return false;
+  if (!deadline_ && has_started_()) deadline_ = Clock::now() + timeout_;
+  return deadline_ && Clock::now() >= *deadline_;
+}
+
+bool ScopedWaitLimit::has_any_expired() {
+  for (const ScopedWaitLimit* limit = innermost_limit; limit != nullptr; limit = limit->outer_) {
+    if (limit->has_expired()) return true;
+  }
+  return false;
+}
 
 void mark_library_thread() { library_thread_start_time = Clock::now(); }
 
@@ -44,7 +57,7 @@ bool run_idle_work(int probe_count) {
       if (advance_mpi() != MPI_SUCCESS) return false;
     }
   }
-  return wait_deadline == Clock::time_point::max() || Clock::now() < wait_deadline;
+  return !ScopedWaitLimit::has_any_expired();
 }
 
 // No point-to-point message is ever sent on the private communicator, so the probe matches nothing.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
+#include <optional>
 
 namespace rankscan::mpi {
 
@@ -9,17 +11,20 @@ namespace rankscan::mpi {
 // Objects can nest, and the earliest deadline counts.
 class ScopedWaitLimit {
  public:
-  // `timeout` may be kNoTimeout.
-  explicit ScopedWaitLimit(std::chrono::nanoseconds timeout);
+  // `timeout` may be kNoTimeout. It runs from the first time that `has_started` is found to be true.
+  explicit ScopedWaitLimit(std::chrono::nanoseconds timeout, std::function<bool()> has_started = [] { return true; });
   ScopedWaitLimit(const ScopedWaitLimit&) = delete;
   ScopedWaitLimit& operator=(const ScopedWaitLimit&) = delete;
   ~ScopedWaitLimit();
 
-  [[nodiscard]] bool has_expired() const { return std::chrono::steady_clock::now() >= deadline_; }
+  [[nodiscard]] bool has_expired() const;
+  [[nodiscard]] static bool has_any_expired();
 
  private:
-  std::chrono::steady_clock::time_point outer_deadline_;
-  std::chrono::steady_clock::time_point deadline_;
+  const ScopedWaitLimit* outer_;
+  std::chrono::nanoseconds timeout_;
+  std::function<bool()> has_started_;
+  mutable std::optional<std::chrono::steady_clock::time_point> deadline_;
 };
 
 // For a thread of this library, which must not call MPI. Its waits then sleep instead.

@@ -11,6 +11,7 @@
 #include "mpi_library.hpp"
 #include "nonblocking.hpp"
 #include "operand_storage.hpp"
+#include "unsigned_extrema.hpp"
 
 namespace rankscan::mpi {
 namespace {
@@ -24,6 +25,7 @@ int on_finalize(MPI_Comm, int, void* registry, void*) {
     stop_progress_thread();
     if (registry != nullptr) static_cast<CommunicatorRegistry*>(registry)->close();
     cache_operand_storage(nullptr);
+    free_unsigned_extrema();
     finalize_datatypes();
     free_private_world();
   } catch (const MpiError& error) {
@@ -54,6 +56,7 @@ void initialize_library() {
     if (!job) exit_on_all_ranks();
     registry = new CommunicatorRegistry(std::move(*job));
   }
+  create_unsigned_extrema();
   configure_dispatch(registry, settings);
   // MPI_Finalize deletes the attributes of MPI_COMM_SELF in reverse order, so this one follows the program's own,
   // whose callbacks may still call collectives.

@@ -11,7 +11,6 @@
 #include <optional>
 #include <span>
 #include <thread>
-#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -19,7 +18,7 @@
 #include "idle_work.hpp"
 #include "library_thread.hpp"
 #include "mpi_error.hpp"
-#include "mpi_library.hpp"
+#include "request_completion.hpp"
 
 #ifndef MPICH
 // Open MPI calls a registered function in every pass of its progress engine.
@@ -40,9 +39,15 @@ void sleep_until_next_interval() {
   std::this_thread::sleep_for(kProgressInterval - now.time_since_epoch() % kProgressInterval);
 }
 
-int release_call(void* address) {
-  auto* call = static_cast<NonblockingCall*>(address);
+void release_call(NonblockingCall* call) {
   if (--call->reference_count == 0) delete call;
+}
+
+int free_request(void* address) {
+  auto* const call = static_cast<NonblockingCall*>(address);
+  unregister_request(*call);
+  --call->state->request_count;
+  release_call(call);
   return MPI_SUCCESS;
 }
 
@@ -136,16 +141,13 @@ ProgressEngine& get_engine() {
   return engine;
 }
 
-// The result of this thread's latest query_request.
-thread_local int queried_error_code = MPI_SUCCESS;
-
-int query_request(void* call, MPI_Status* status) {
+int query_request(void* address, MPI_Status* status) {
   status->MPI_SOURCE = MPI_UNDEFINED;
   status->MPI_TAG = MPI_UNDEFINED;
   PMPI_Status_set_cancelled(status, 0);
   PMPI_Status_set_elements(status, MPI_BYTE, 0);
-  queried_error_code = static_cast<NonblockingCall*>(call)->error_code;
-  return queried_error_code;
+  const auto& call = *static_cast<NonblockingCall*>(address);
+  return call.error_code == MPI_SUCCESS || defer_error(call) ? MPI_SUCCESS : call.error_code;
 }
 
 // The standard forbids the cancellation of a collective.
@@ -168,7 +170,7 @@ int wait_for_requests(int call_count, void** calls, double /*timeout*/, MPI_Stat
 }
 
 void create_request(NonblockingCall* call) {
-  RANKSCAN_CALL_MPI(MPIX_Grequest_start, &query_request, &release_call, &cancel_request, &poll_request,
+  RANKSCAN_CALL_MPI(MPIX_Grequest_start, &query_request, &free_request, &cancel_request, &poll_request,
                     &wait_for_requests, call, &call->handle);
 }
 
@@ -177,7 +179,7 @@ void create_request(NonblockingCall* call) {
 void create_request(NonblockingCall* call) {
   static const int registration_result = opal_progress_register([] { return get_engine().complete_requests(); });
   if (registration_result != 0) throw MpiError(MPI_ERR_INTERN, "opal_progress_register");
-  RANKSCAN_CALL_MPI(MPI_Grequest_start, &query_request, &release_call, &cancel_request, call, &call->handle);
+  RANKSCAN_CALL_MPI(MPI_Grequest_start, &query_request, &free_request, &cancel_request, call, &call->handle);
 }
 
 #endif
@@ -195,14 +197,18 @@ bool can_execute_nonblocking_calls() {
 MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
                                    CommunicatorState& state) noexcept {
   try {
-    auto* call = new NonblockingCall{.call = make_builtin_call(arguments, reduction)};
+    auto* call = new NonblockingCall{.call = make_builtin_call(arguments, reduction), .state = state.shared_from_this(), .index = state.allocate_call_index()};
+    if (state.request_count++ == 0) state.error_target->communicator = arguments.communicator;
     create_request(call);
+    register_request(*call);
     get_engine().start_call(*call, state);
     return call->handle;
   } catch (const std::exception& error) {
     abort_job(error);
   }
 }
+
+void complete_nonblocking_requests() noexcept { get_engine().complete_requests(); }
 
 void wait_for_nonblocking_calls(const CommunicatorState& state) {
   while (state.running_call_count != 0) {
@@ -213,43 +219,3 @@ void wait_for_nonblocking_calls(const CommunicatorState& state) {
 void stop_progress_thread() { get_engine().stop_thread(); }
 
 }  // namespace rankscan::mpi
-
-#ifdef MPICH
-
-// These functions do not poll a generalized request.
-#define RANKSCAN_POLL_BEFORE(name, parameters, ...)  \
-  RANKSCAN_OVERRIDE_WITH_PMPI(name, parameters, {    \
-    rankscan::mpi::get_engine().complete_requests(); \
-    return mpi_function(__VA_ARGS__);                \
-  })
-
-RANKSCAN_POLL_BEFORE(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status), request, flag,
-                     status)
-#if MPI_VERSION * 10 + MPI_SUBVERSION >= 41
-// MPICH's versions differ in whether the array is const.
-using RequestArray = std::conditional_t<
-    std::is_invocable_v<decltype(PMPI_Request_get_status_all), int, const MPI_Request*, int*, MPI_Status*>,
-    const MPI_Request*, MPI_Request*>;
-RANKSCAN_POLL_BEFORE(MPI_Request_get_status_all, (int count, RequestArray requests, int* flag, MPI_Status* statuses),
-                     count, requests, flag, statuses)
-RANKSCAN_POLL_BEFORE(MPI_Request_get_status_any,
-                     (int count, RequestArray requests, int* index, int* flag, MPI_Status* status), count, requests,
-                     index, flag, status)
-RANKSCAN_POLL_BEFORE(MPI_Request_get_status_some,
-                     (int count, RequestArray requests, int* outcount, int* indices, MPI_Status* statuses), count,
-                     requests, outcount, indices, statuses)
-#endif
-
-#else
-
-// Open MPI discards the result of query_request here. It raises a generalized request's errors on MPI_COMM_WORLD.
-RANKSCAN_OVERRIDE_WITH_PMPI(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status), {
-  rankscan::mpi::queried_error_code = MPI_SUCCESS;
-  const int result = mpi_function(request, flag, status);
-  const int error_code = rankscan::mpi::queried_error_code;
-  if (result != MPI_SUCCESS || error_code == MPI_SUCCESS) return result;
-  PMPI_Comm_call_errhandler(MPI_COMM_WORLD, error_code);
-  return error_code;
-})
-
-#endif

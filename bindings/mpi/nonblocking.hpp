@@ -16,6 +16,9 @@ bool can_execute_nonblocking_calls();
 MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
                                    CommunicatorState& state) noexcept;
 
+// Advances the calls, and completes the requests of the finished ones.
+void complete_nonblocking_requests() noexcept;
+
 // Afterwards no other thread uses the communicator of `state`. Throws MpiError.
 void wait_for_nonblocking_calls(const CommunicatorState& state);
 

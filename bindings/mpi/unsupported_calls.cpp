@@ -7,6 +7,7 @@
 #include "call_counts.hpp"
 #include "handle_set.hpp"
 #include "mpi_library.hpp"
+#include "unsigned_extrema.hpp"
 
 namespace rankscan::mpi {
 namespace {
@@ -38,12 +39,12 @@ using namespace rankscan::mpi;
   RANKSCAN_OVERRIDE_WITH_PMPI(                                                                            \
       blocking_name,                                                                                      \
       (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm), \
-      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, op, comm)); })      \
+      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm)); })      \
   RANKSCAN_OVERRIDE_WITH_PMPI(                                                                            \
       nonblocking_name,                                                                                   \
       (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,  \
        MPI_Request* request),                                                                             \
-      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, op, comm, request)); })
+      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm, request)); })
 
 #define RANKSCAN_TRACK_ROOTLESS(name, Count)                                                                      \
   RANKSCAN_OVERRIDE_WITH_PMPI(name,                                                                               \
@@ -51,7 +52,7 @@ using namespace rankscan::mpi;
                                MPI_Comm comm, MPI_Info info, MPI_Request* request),                               \
                               {                                                                                   \
                                 const int code =                                                                  \
-                                    mpi_function(sendbuf, recvbuf, count, datatype, op, comm, info, request);     \
+                                    mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm, info, request);     \
                                 return get_persistent_requests().insert_if_created(code, request);                \
                               })
 
@@ -66,7 +67,7 @@ using namespace rankscan::mpi;
                                int root, MPI_Comm comm, MPI_Info info, MPI_Request* request),                       \
                               {                                                                                     \
                                 const int code =                                                                    \
-                                    mpi_function(sendbuf, recvbuf, count, datatype, op, root, comm, info, request); \
+                                    mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), root, comm, info, request); \
                                 return get_persistent_requests().insert_if_created(code, request);                  \
                               })
 

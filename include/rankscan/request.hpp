@@ -18,8 +18,11 @@ class CommunicatorState;
 namespace protocol {
 struct PendingCall;
 }
+class Request;
 namespace detail {
 class Lane;
+// Request::test for a thread that advances a call which the program does not await yet.
+RANKSCAN_EXPORT std::optional<Status> test_without_timeout(Request& request);
 // Throws Error(kInvalidArgument) if both types are known and differ.
 RANKSCAN_EXPORT void check_view_type(const std::type_info* view_type, const std::type_info* element_type);
 }  // namespace detail
@@ -77,6 +80,7 @@ class RANKSCAN_EXPORT Request {
  private:
   friend class Communicator;
   friend class detail::Lane;
+  friend std::optional<Status> detail::test_without_timeout(Request& request);
   Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call,
           std::shared_ptr<const void> owner = nullptr) noexcept;
 

@@ -59,6 +59,12 @@ std::optional<Status> Request::test() {
   return wait();
 }
 
+std::optional<Status> detail::test_without_timeout(Request& request) {
+  std::optional<Status> outcome = request.test();
+  if (!outcome) request.call_->deadline = 0;
+  return outcome;
+}
+
 [[gnu::hot]] Provisional Request::wait_provisional() {
   if (call_ == nullptr) return {};
   if (call_->call.commit == Commit::kDeferred && !call_->outcome && !call_->group) {

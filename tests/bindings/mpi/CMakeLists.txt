@@ -32,7 +32,8 @@ endfunction()
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test communicators_test
                         late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test
-                        address_budget_test attachment_budget_test late_init_test locked_memory_test)
+                        address_budget_test attachment_budget_test late_init_test locked_memory_test
+                        overlap_test request_error_test unsigned_extrema_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -48,6 +49,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
 
   get_mpi_launcher(${implementation} 2 launcher)
   add_binding_test(${prefix}.progress COMMAND ${launcher} ${execute_all} ${progress_test})
+  add_binding_test(${prefix}.request_errors COMMAND ${launcher} ${preload} ${request_error_test})
+  add_binding_test(${prefix}.overlap COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=3s ${overlap_test})
+  add_binding_test(${prefix}.unsigned_extrema COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto
+                   ${unsigned_extrema_test})
   if(implementation STREQUAL "openmpi") # The test waits for a timeout, whose message does not depend on MPI.
     add_binding_test(${prefix}.late_init EXPECT "connect: a rank was paused or slow in MPI_Init[^\n]*to wait longer\n"
                      COMMAND ${expect_failure} ${launcher} ${preload} ${late_init_test})
