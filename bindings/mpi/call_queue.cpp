@@ -19,7 +19,8 @@ void CallQueue::advance_calls(std::vector<NonblockingCall*>& finished_calls) {
     if (started_count_ == 0) {
       call.status = state_->get_failure();
     } else {
-      const std::optional<Status> outcome = state_->is_awaited(call.index) ? call.request.test() : detail::test_without_timeout(call.request);
+      const std::optional<Status> outcome =
+          state_->is_awaited(call.index) ? call.request.test() : detail::test_without_timeout(call.request);
       if (!outcome) return;
       call.status = *outcome;
       call.request = {};
@@ -40,10 +41,11 @@ bool CallQueue::start_calls() {
   if (state_->needs_attachment()) {
     // Members can start the calls of several communicators in different orders, so each attachment needs a thread.
     is_attaching_ = std::make_shared<std::atomic<bool>>(true);
-    ::pthread_detach(start_library_thread([state = state_, is_attaching = is_attaching_, index = calls_.front()->index] {
-      state->attach(index);
-      *is_attaching = false;
-    }));
+    ::pthread_detach(
+        start_library_thread([state = state_, is_attaching = is_attaching_, index = calls_.front()->index] {
+          state->attach(index);
+          *is_attaching = false;
+        }));
     return false;
   }
   if (!state_->get_failure().ok()) return true;

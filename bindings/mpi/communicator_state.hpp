@@ -65,7 +65,7 @@ class CommunicatorState : public std::enable_shared_from_this<CommunicatorState>
   void record_outcome(const Status& outcome);
 
   std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
-  std::atomic<int> request_count = 0;  // Of their requests that MPI has not freed.
+  std::atomic<int> request_count = 0;       // Of their requests that MPI has not freed.
   const std::shared_ptr<ErrorTarget> error_target = std::make_shared<ErrorTarget>();
 
  private:

@@ -13,8 +13,9 @@ namespace rankscan::mpi {
 template <auto kExscan, auto kScan, auto kReduce, auto kAllreduce, typename Count, typename... RequestPointer>
 [[gnu::always_inline]] inline int call_collective(const Arguments& arguments, Count count, RequestPointer... request) {
   const auto call_function = [&](auto function, auto... root) {
-    return function(arguments.send_buffer, arguments.receive_buffer, count, arguments.datatype, select_forwarded_operator(arguments.operation, arguments.datatype),
-                    root..., arguments.communicator, request...);
+    return function(arguments.send_buffer, arguments.receive_buffer, count, arguments.datatype,
+                    select_forwarded_operator(arguments.operation, arguments.datatype), root..., arguments.communicator,
+                    request...);
   };
   switch (arguments.collective) {
     case Collective::kExclusiveScan:

@@ -12,7 +12,8 @@ namespace rankscan::mpi {
 class ScopedWaitLimit {
  public:
   // `timeout` may be kNoTimeout. It runs from the first time that `has_started` is found to be true.
-  explicit ScopedWaitLimit(std::chrono::nanoseconds timeout, std::function<bool()> has_started = [] { return true; });
+  explicit ScopedWaitLimit(
+      std::chrono::nanoseconds timeout, std::function<bool()> has_started = [] { return true; });
   ScopedWaitLimit(const ScopedWaitLimit&) = delete;
   ScopedWaitLimit& operator=(const ScopedWaitLimit&) = delete;
   ~ScopedWaitLimit();

@@ -197,7 +197,9 @@ bool can_execute_nonblocking_calls() {
 MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
                                    CommunicatorState& state) noexcept {
   try {
-    auto* call = new NonblockingCall{.call = make_builtin_call(arguments, reduction), .state = state.shared_from_this(), .index = state.allocate_call_index()};
+    auto* call = new NonblockingCall{.call = make_builtin_call(arguments, reduction),
+                                     .state = state.shared_from_this(),
+                                     .index = state.allocate_call_index()};
     if (state.request_count++ == 0) state.error_target->communicator = arguments.communicator;
     create_request(call);
     register_request(*call);

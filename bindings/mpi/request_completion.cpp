@@ -167,28 +167,49 @@ void retain_error_handler(MPI_Comm handle, const CommunicatorState& state) {
 using rankscan::mpi::Completion;
 
 // `completion` is parenthesised, and the rest are the function's arguments.
-#define RANKSCAN_OVERRIDE_COMPLETION(name, parameters, completion, ...) \
-  RANKSCAN_OVERRIDE_WITH_PMPI(name, parameters,                         \
-                              { return rankscan::mpi::run_completion(completion, [&] { return mpi_function(__VA_ARGS__); }); })
+#define RANKSCAN_OVERRIDE_COMPLETION(name, parameters, completion, ...)                          \
+  RANKSCAN_OVERRIDE_WITH_PMPI(name, parameters, {                                                \
+    return rankscan::mpi::run_completion(completion, [&] { return mpi_function(__VA_ARGS__); }); \
+  })
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Wait, (MPI_Request* request, MPI_Status* status), (Completion{1, request}), request, status)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Test, (MPI_Request* request, int* flag, MPI_Status* status), (Completion{1, request}), request, flag, status)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitany, (int count, MPI_Request* requests, int* index, MPI_Status* status), (Completion{count, requests}), count, requests, index, status)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Testany, (int count, MPI_Request* requests, int* index, int* flag, MPI_Status* status), (Completion{count, requests}), count, requests, index, flag, status)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitall, (int count, MPI_Request* requests, MPI_Status* statuses), (Completion{count, requests, false, true, statuses}), count, requests, statuses)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Testall, (int count, MPI_Request* requests, int* flag, MPI_Status* statuses), (Completion{count, requests, false, true, statuses}), count, requests, flag, statuses)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitsome, (int count, MPI_Request* requests, int* outcount, int* indices, MPI_Status* statuses), (Completion{count, requests, false, true, statuses, outcount, indices}), count, requests, outcount, indices, statuses)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Testsome, (int count, MPI_Request* requests, int* outcount, int* indices, MPI_Status* statuses), (Completion{count, requests, false, true, statuses, outcount, indices}), count, requests, outcount, indices, statuses)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status), (Completion{1, &request, true}), request, flag, status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Wait, (MPI_Request * request, MPI_Status* status), (Completion{1, request}), request,
+                             status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Test, (MPI_Request * request, int* flag, MPI_Status* status), (Completion{1, request}),
+                             request, flag, status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitany, (int count, MPI_Request* requests, int* index, MPI_Status* status),
+                             (Completion{count, requests}), count, requests, index, status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Testany, (int count, MPI_Request* requests, int* index, int* flag, MPI_Status* status),
+                             (Completion{count, requests}), count, requests, index, flag, status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitall, (int count, MPI_Request* requests, MPI_Status* statuses),
+                             (Completion{count, requests, false, true, statuses}), count, requests, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Testall, (int count, MPI_Request* requests, int* flag, MPI_Status* statuses),
+                             (Completion{count, requests, false, true, statuses}), count, requests, flag, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Waitsome,
+                             (int count, MPI_Request* requests, int* outcount, int* indices, MPI_Status* statuses),
+                             (Completion{count, requests, false, true, statuses, outcount, indices}), count, requests,
+                             outcount, indices, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Testsome,
+                             (int count, MPI_Request* requests, int* outcount, int* indices, MPI_Status* statuses),
+                             (Completion{count, requests, false, true, statuses, outcount, indices}), count, requests,
+                             outcount, indices, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status),
+                             (Completion{1, &request, true}), request, flag, status)
 
 #if MPI_VERSION * 10 + MPI_SUBVERSION >= 41
 // MPICH's versions differ in whether the array is const.
 using RequestArray = std::conditional_t<
     std::is_invocable_v<decltype(PMPI_Request_get_status_all), int, const MPI_Request*, int*, MPI_Status*>,
     const MPI_Request*, MPI_Request*>;
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_any, (int count, RequestArray requests, int* index, int* flag, MPI_Status* status), (Completion{count, requests, true}), count, requests, index, flag, status)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_all, (int count, RequestArray requests, int* flag, MPI_Status* statuses), (Completion{count, requests, true, true, statuses}), count, requests, flag, statuses)
-RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_some, (int count, RequestArray requests, int* outcount, int* indices, MPI_Status* statuses), (Completion{count, requests, true, true, statuses, outcount, indices}), count, requests, outcount, indices, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_any,
+                             (int count, RequestArray requests, int* index, int* flag, MPI_Status* status),
+                             (Completion{count, requests, true}), count, requests, index, flag, status)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_all,
+                             (int count, RequestArray requests, int* flag, MPI_Status* statuses),
+                             (Completion{count, requests, true, true, statuses}), count, requests, flag, statuses)
+RANKSCAN_OVERRIDE_COMPLETION(MPI_Request_get_status_some,
+                             (int count, RequestArray requests, int* outcount, int* indices, MPI_Status* statuses),
+                             (Completion{count, requests, true, true, statuses, outcount, indices}), count, requests,
+                             outcount, indices, statuses)
 #endif
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -35,16 +35,21 @@ void count_persistent_starts(const MPI_Request* requests, int request_count) {
 using namespace rankscan::mpi;
 
 // NOLINTBEGIN(bugprone-macro-parentheses, readability-inconsistent-declaration-parameter-name)
-#define RANKSCAN_COUNT_REDUCE_SCATTER(blocking_name, nonblocking_name, Count)                             \
-  RANKSCAN_OVERRIDE_WITH_PMPI(                                                                            \
-      blocking_name,                                                                                      \
-      (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm), \
-      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm)); })      \
-  RANKSCAN_OVERRIDE_WITH_PMPI(                                                                            \
-      nonblocking_name,                                                                                   \
-      (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,  \
-       MPI_Request* request),                                                                             \
-      { return count_unsupported_call(mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm, request)); })
+#define RANKSCAN_COUNT_REDUCE_SCATTER(blocking_name, nonblocking_name, Count)                                         \
+  RANKSCAN_OVERRIDE_WITH_PMPI(                                                                                        \
+      blocking_name,                                                                                                  \
+      (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm), {           \
+        return count_unsupported_call(                                                                                \
+            mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm));          \
+      })                                                                                                              \
+  RANKSCAN_OVERRIDE_WITH_PMPI(                                                                                        \
+      nonblocking_name,                                                                                               \
+      (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm,              \
+       MPI_Request* request),                                                                                         \
+      {                                                                                                               \
+        return count_unsupported_call(                                                                                \
+            mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm, request)); \
+      })
 
 #define RANKSCAN_TRACK_ROOTLESS(name, Count)                                                                      \
   RANKSCAN_OVERRIDE_WITH_PMPI(name,                                                                               \
@@ -52,23 +57,25 @@ using namespace rankscan::mpi;
                                MPI_Comm comm, MPI_Info info, MPI_Request* request),                               \
                               {                                                                                   \
                                 const int code =                                                                  \
-                                    mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), comm, info, request);     \
+                                    mpi_function(sendbuf, recvbuf, count, datatype,                               \
+                                                 select_forwarded_operator(op, datatype), comm, info, request);   \
                                 return get_persistent_requests().insert_if_created(code, request);                \
                               })
 
-#define RANKSCAN_TRACK_PERSISTENT(prefix, suffix, Count)                                                            \
-  RANKSCAN_TRACK_ROOTLESS(prefix##_Exscan_##suffix, Count)                                                          \
-  RANKSCAN_TRACK_ROOTLESS(prefix##_Scan_##suffix, Count)                                                            \
-  RANKSCAN_TRACK_ROOTLESS(prefix##_Allreduce_##suffix, Count)                                                       \
-  RANKSCAN_TRACK_ROOTLESS(prefix##_Reduce_scatter_block_##suffix, Count)                                            \
-  RANKSCAN_TRACK_ROOTLESS(prefix##_Reduce_scatter_##suffix, const Count*)                                           \
-  RANKSCAN_OVERRIDE_WITH_PMPI(prefix##_Reduce_##suffix,                                                             \
-                              (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op,   \
-                               int root, MPI_Comm comm, MPI_Info info, MPI_Request* request),                       \
-                              {                                                                                     \
-                                const int code =                                                                    \
-                                    mpi_function(sendbuf, recvbuf, count, datatype, select_forwarded_operator(op, datatype), root, comm, info, request); \
-                                return get_persistent_requests().insert_if_created(code, request);                  \
+#define RANKSCAN_TRACK_PERSISTENT(prefix, suffix, Count)                                                              \
+  RANKSCAN_TRACK_ROOTLESS(prefix##_Exscan_##suffix, Count)                                                            \
+  RANKSCAN_TRACK_ROOTLESS(prefix##_Scan_##suffix, Count)                                                              \
+  RANKSCAN_TRACK_ROOTLESS(prefix##_Allreduce_##suffix, Count)                                                         \
+  RANKSCAN_TRACK_ROOTLESS(prefix##_Reduce_scatter_block_##suffix, Count)                                              \
+  RANKSCAN_TRACK_ROOTLESS(prefix##_Reduce_scatter_##suffix, const Count*)                                             \
+  RANKSCAN_OVERRIDE_WITH_PMPI(prefix##_Reduce_##suffix,                                                               \
+                              (const void* sendbuf, void* recvbuf, Count count, MPI_Datatype datatype, MPI_Op op,     \
+                               int root, MPI_Comm comm, MPI_Info info, MPI_Request* request),                         \
+                              {                                                                                       \
+                                const int code =                                                                      \
+                                    mpi_function(sendbuf, recvbuf, count, datatype,                                   \
+                                                 select_forwarded_operator(op, datatype), root, comm, info, request); \
+                                return get_persistent_requests().insert_if_created(code, request);                    \
                               })
 
 RANKSCAN_COUNT_REDUCE_SCATTER(MPI_Reduce_scatter, MPI_Ireduce_scatter, const int*)

@@ -26,8 +26,10 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-  MPI_Datatype datatypes[] = {MPI_UNSIGNED_CHAR, MPI_UNSIGNED_SHORT, MPI_UNSIGNED, MPI_UNSIGNED_LONG, MPI_UNSIGNED_LONG_LONG,
-                              MPI_UINT8_T, MPI_UINT16_T, MPI_UINT32_T, MPI_UINT64_T};
-  for (size_t index = 0; index < sizeof(datatypes) / sizeof(MPI_Datatype); ++index) test_datatype(datatypes[index], rank);
+  MPI_Datatype datatypes[] = {MPI_UNSIGNED_CHAR, MPI_UNSIGNED_SHORT,     MPI_UNSIGNED,
+                              MPI_UNSIGNED_LONG, MPI_UNSIGNED_LONG_LONG, MPI_UINT8_T,
+                              MPI_UINT16_T,      MPI_UINT32_T,           MPI_UINT64_T};
+  for (size_t index = 0; index < sizeof(datatypes) / sizeof(MPI_Datatype); ++index)
+    test_datatype(datatypes[index], rank);
   return MPI_Finalize();
 }
