@@ -44,7 +44,6 @@ int main(int argc, char** argv) try {
       state.balance += deposit[0];
       write_record(file, state.step * job.size() + job.rank(), state.balance);
     }
-    job.barrier().throw_if_failed();  // Confirms the writes of the last step.
   }).throw_if_failed();
   std::cout << "balance " << state.balance << ", recovery count " << job.get_recovery_count() << '\n';
 } catch (const std::exception& error) {

@@ -87,15 +87,16 @@ class RANKSCAN_EXPORT Communicator {
   void declare_job_complete() noexcept;
 
   // Waits until all ranks are present again; it pairs with connect() in restarted ranks. Incomplete requests get
-  // their outcome first.
+  // their outcome first. Call restore_mark() next, unless all ranks only retry a call whose failure they have got.
   Status recover();
 
   // Collective: ranks with the same `color` form a communicator, ordered by `key` and then by rank. A negative color
   // gives nullopt. Throws Error.
   std::optional<Communicator> split(int color, int key = 0);
 
-  // Collective over `ranks` only: distinct ranks of this communicator, this one among them, in their new order. `tag`
-  // is the same on all of them and differs from every earlier one. Any thread may call it at any time. Throws Error.
+  // Collective over `ranks` only: distinct ranks of this communicator, this one among them, in their new order. Both
+  // arguments are the same on all of them, and `tag` differs from every earlier one for these ranks. Any thread may
+  // call it at any time. Throws Error.
   [[nodiscard]] Communicator create_subgroup(std::span<const int> ranks, std::uint64_t tag) const;
 
   Status run(const Call& call);
@@ -252,7 +253,10 @@ class RANKSCAN_EXPORT Communicator {
   // Takes the place of this rank's next call, which then fails on all ranks with the message of `cause`. The code is
   // kResourceExhausted if `cause` has it, else kInvalidArgument. Returns the agreed failure, which is another one if
   // that came first.
+  // After recover(), this rank's position is unknown if it has made a call since its latest mark or loop.
   Status fail_call(const Status& cause);
+  // Likewise, for a wrapper that finds the arguments of a call invalid. This rank is at that call, like the others.
+  Status refuse_call(const Status& cause);
 
   Status barrier() { return run({}); }
   [[nodiscard]] Request start_barrier(Commit commit = Commit::kBlocking) { return start({.commit = commit}); }

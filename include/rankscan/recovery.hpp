@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 #include <stdexcept>
+#include <string_view>
 #include <type_traits>
 
 #include "rankscan/communicator.hpp"
@@ -26,14 +27,16 @@ class RANKSCAN_EXPORT RecoveryRequest : public std::runtime_error {
 // Calls `attempt`, and after a transient failure `on_failure`, recover() and `attempt` again. `attempt` reports a
 // failed call by throwing its Error. Any other exception of either function fails the job on all ranks, with its
 // message. `on_failure` returns false to give up without a recovery.
-// After a restart, or a call that has succeeded on some ranks only, `attempt` needs marks, or its first call fails with
-// kMismatch. Returns the agreed status, or the status of a recovery that failed.
+// It ends with one further call, and succeeds only once `attempt` has returned on all ranks. `attempt` needs marks to
+// continue after a restart or a RecoveryRequest that follows one of its calls, and after a call that has succeeded on
+// some ranks only. Otherwise its next call fails with kMismatch. Returns the agreed status, or the status of a recovery
+// that failed.
 RANKSCAN_EXPORT Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                                          const std::function<bool(const Status&)>& on_failure = {});
 
 // Marks let a program of plain calls, subgroups or several loops continue after a restart. `state` is all that the
 // program needs to continue at a step, such as the step's index and a carry. It is equal on all ranks, and keeps its
-// size.
+// type.
 //
 //   run_with_recovery(job, [&] {
 //     restore_mark(job, state);
@@ -41,24 +44,36 @@ RANKSCAN_EXPORT Status run_with_recovery(Communicator& communicator, const std::
 //       set_mark(job, state);
 //       run_step(job, state);  // Its effects must be idempotent, because a recovery can repeat it.
 //     }
-//     job.barrier().throw_if_failed();
 //   });
 
 // Collective, as the first call after connect() and after each recover(). Sets `state` to that of the latest stable
 // mark of any rank, or else to its value in this process's first call. The program must continue there. Throws Error.
-RANKSCAN_EXPORT void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state);
+// `type` describes what the bytes mean. It is equal in all calls of a process, and on all ranks that give one.
+RANKSCAN_EXPORT void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state,
+                                        std::string_view type = {});
 // Declares that this rank has finished all that precedes `state`. It does not communicate: the next call fails with
 // kMismatch if the states differ, and makes the mark stable if it succeeds. Throws Error(kInvalidArgument).
-RANKSCAN_EXPORT void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state);
+RANKSCAN_EXPORT void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state,
+                                    std::string_view type = {});
 
 // The same two for a trivially copyable object without pointers. Its padding is not compared.
 template <typename State>
 concept MarkState = Element<State> && !std::ranges::borrowed_range<State> && !std::is_pointer_v<State>;
 
+namespace detail {
+
+template <typename State>
+std::string_view get_mark_type() noexcept {
+  const std::type_info* const type = get_type_info<State>();
+  return type == nullptr ? "" : type->name();
+}
+
+}  // namespace detail
+
 template <MarkState State>
 void restore_mark(Communicator& communicator, State& state) {
   detail::clear_padding(state);
-  restore_mark_bytes(communicator, std::as_writable_bytes(std::span(&state, 1)));
+  restore_mark_bytes(communicator, std::as_writable_bytes(std::span(&state, 1)), detail::get_mark_type<State>());
 }
 
 // For a program that repeats all its work after a recovery, or agrees on its step by calls of its own.
@@ -67,7 +82,7 @@ inline void restore_mark(Communicator& communicator) { restore_mark_bytes(commun
 template <MarkState State>
 void set_mark(Communicator& communicator, State state) {
   detail::clear_padding(state);
-  set_mark_bytes(communicator, std::as_bytes(std::span(&state, 1)));
+  set_mark_bytes(communicator, std::as_bytes(std::span(&state, 1)), detail::get_mark_type<State>());
 }
 
 }  // namespace rankscan

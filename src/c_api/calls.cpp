@@ -91,7 +91,7 @@ rankscan_code start_call(rankscan_communicator* communicator, rankscan_request**
   return invoke_guarded([&] {
     if (request != nullptr) *request = nullptr;
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
-    if (request == nullptr) return target.fail_call({StatusCode::kInvalidArgument, "request is NULL"});
+    if (request == nullptr) return target.refuse_call({StatusCode::kInvalidArgument, "request is NULL"});
     auto created = std::make_unique<rankscan_request>();
     created->request = target.start(make_call(target.size()));
     *request = created.release();

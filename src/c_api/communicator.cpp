@@ -65,7 +65,7 @@ rankscan_code rankscan_recover(rankscan_communicator* communicator) {
 rankscan_code rankscan_restore_mark(rankscan_communicator* communicator, void* state, size_t byte_count) {
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
-    if (state == nullptr && byte_count != 0) return target.fail_call({StatusCode::kInvalidArgument, "state is NULL"});
+    if (state == nullptr && byte_count != 0) return target.refuse_call({StatusCode::kInvalidArgument, "state is NULL"});
     restore_mark_bytes(target, {static_cast<std::byte*>(state), byte_count});
     return Status();
   });
@@ -84,7 +84,7 @@ rankscan_code rankscan_split(rankscan_communicator* communicator, int color, int
   return invoke_guarded([&] {
     if (child != nullptr) *child = nullptr;
     Communicator& parent = dereference_handle(communicator, "communicator").communicator;
-    if (child == nullptr) return parent.fail_call({StatusCode::kInvalidArgument, "child is NULL"});
+    if (child == nullptr) return parent.refuse_call({StatusCode::kInvalidArgument, "child is NULL"});
     auto result = parent.split(color, key);
     if (result) *child = new rankscan_communicator{std::move(*result)};
     return Status();

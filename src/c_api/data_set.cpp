@@ -70,7 +70,7 @@ rankscan_code rankscan_write_data_set(rankscan_communicator* communicator, const
       converted_options = convert_data_set_options(dereference_argument(options, "options"));
       tasks = convert_tasks(*options);
     } catch (const Error& error) {
-      return target.fail_call(error.status());
+      return target.refuse_call(error.status());
     }
     const auto write_task = [options](DataSetWriter& writer) {
       rankscan_data_set_writer handle{writer, nullptr};
@@ -94,7 +94,7 @@ rankscan_code rankscan_open_data_set(rankscan_communicator* communicator, const 
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
     if (directory == nullptr || data_set == nullptr) {
-      return target.fail_call({StatusCode::kInvalidArgument, "directory or data_set is NULL"});
+      return target.refuse_call({StatusCode::kInvalidArgument, "directory or data_set is NULL"});
     }
     *data_set = nullptr;
     if (std::optional<DataSet> opened = open_data_set(target, directory)) {

@@ -217,9 +217,8 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
       throw_if_error(loop.on_progress(loop.context, progress.step_count, progress.saved_step_count));
     };
   }
-  // Always set, because it adds a barrier, and a program may set on_finish on one rank only.
+  if (loop.on_finish == nullptr) return options;
   options.on_finish = [&loop](const StepLoopSummary& summary, std::span<const std::byte> carry) {
-    if (loop.on_finish == nullptr) return;
     const rankscan_step_loop_summary converted = convert_summary(summary);
     // The loop's snapshot lacks the alignment of an element such as rankscan_affine_map.
     const auto aligned_carry = allocate_aligned(carry.size());
@@ -278,7 +277,7 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
       check_loop_arguments(loop, carry, count, summary);
       options = convert_loop_options(*loop);
     } catch (const Error& error) {
-      return target.fail_call(error.status());
+      return target.refuse_call(error.status());
     }
     DenseProgram dense_program(*loop);
     SparseProgram sparse_program(*loop);

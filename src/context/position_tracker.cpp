@@ -2,10 +2,10 @@
 
 #include <xxhash.h>
 
-#include <array>
-
 namespace rankscan::detail {
 namespace {
+
+constexpr std::uint16_t kUnknownFlags = ProgramPosition::kUnknown | ProgramPosition::kAfterSubgroupCalls;
 
 ProgramPosition add_hash(ProgramPosition position, std::uint64_t state_hash, std::uint64_t seed) {
   position.hash = state_hash;
@@ -30,6 +30,7 @@ PositionTracker::PositionTracker(SubgroupOrigin origin, std::uint32_t connection
       subgroup_origin_(origin_) {
   subgroup_origin_.position = position_ = get_initial_position();
   subgroup_origin_.failure_flags.push_back(has_subgroup_failure_);
+  record_named_position();
 }
 
 ProgramPosition PositionTracker::get_initial_position() const {
@@ -41,53 +42,69 @@ ProgramPosition PositionTracker::get_initial_position() const {
 void PositionTracker::record_failure(std::uint64_t sequence, const Status& failure) {
   if (!std::exchange(has_failed_call_, true) && sequence > uncounted_sequence_ && is_permanent_failure(failure))
     ++permanent_failure_count_;
+  if (epoch_state_ == EpochState::kRunning) epoch_state_ = EpochState::kFailed;
   origin_.record_failure();
 }
 
-void PositionTracker::record_first_call(std::optional<std::uint64_t> call_hash, int rank) {
-  if (!std::exchange(has_first_call_, true)) {
-    first_call_hash_ = call_hash;
-    return;
-  }
-  has_skipped_first_call_ |= !call_hash || call_hash != first_call_hash_;
-  if (!has_skipped_first_call_ || !has_met_new_process_ || permanent_failure_count_ != 0) return;
-  rank_salt_ = rank + 1;
-  position_.flags |= ProgramPosition::kAfterSkippedCall;
-  update_hash();
+PositionTracker::CallCounts PositionTracker::get_call_counts() const {
+  return {started_sequence_, origin_.family->call_count.load(std::memory_order_relaxed) - own_call_count_};
 }
 
-void PositionTracker::record_recovery(int rank, bool has_new_process) {
-  has_met_new_process_ |= has_new_process;
-  // A rank that has left the epoch by itself may repeat its last call, while the others repeat the next one.
-  // Only a successful call shows that they have not.
-  if (call_count_ != position_.call_count) {
-    position_.flags &= ~ProgramPosition::kBeforeNextCall;
-    if (!has_failed_call_ || has_requested_recovery_) position_.flags |= ProgramPosition::kBeforeNextCall;
+void PositionTracker::record_abandonment() {
+  if (epoch_state_ < EpochState::kFailureReturned)
+    epoch_state_ = get_call_counts() == named_counts_ ? EpochState::kFailureReturned : EpochState::kAbandoned;
+}
+
+void PositionTracker::record_recovery(bool is_in_loop, bool has_new_process) {
+  if (has_new_process) ++restart_count_;
+  if (!is_in_loop) record_abandonment();
+  const std::lock_guard lock(mutex_);
+  // A failure of a subgroup reaches its members only, and at any point between two calls of this communicator.
+  const bool has_left_for_subgroup = has_subgroup_failure_->exchange(false);
+  if (has_left_for_subgroup || epoch_state_ == EpochState::kAbandoned) {
+    position_.flags |= ProgramPosition::kUnknown;
+    if (has_left_for_subgroup || get_call_counts().other_call_count != named_counts_.other_call_count) {
+      position_.flags |= ProgramPosition::kAfterSubgroupCalls;
+      if (!is_in_loop) origin_.family->unknown_thread = unknown_thread_ = std::this_thread::get_id();
+    }
+  }
+  // A new process has these counts too. Only the first block's retry is certain to begin where that process does.
+  const bool is_at_start = is_job() && position_.loop_count == 0 && (position_.flags & ProgramPosition::kHasMark) == 0;
+  if (call_count_ != 0) {
+    position_.flags &= ~ProgramPosition::kAfterFirstFailure;
+  } else if (is_at_start && (!is_block_retry_ || block_count_ != 0 || origin_.family->has_subgroup)) {
+    position_.flags |= ProgramPosition::kAfterFirstFailure;
   }
   if (permanent_failure_count_ != 0) position_.flags |= ProgramPosition::kAfterPermanentFailure;
   position_.call_count = call_count_;
   position_.block_count = block_count_;
   update_hash();
-
-  const std::lock_guard lock(mutex_);
-  // A failure of a subgroup reaches its members only, and at any point between two calls of this communicator.
-  const bool has_left_for_subgroup = has_subgroup_failure_->exchange(false);
-  // A restarted rank has the initial position too, and has not done the work of the subgroups.
-  const bool is_job = origin_.failure_flags.empty();
-  if (has_left_for_subgroup || (is_job && has_created_subgroup_ && position_ == get_initial_position())) {
-    rank_salt_ = rank + 1;
-    update_hash();
-  }
   // A loop recovers by itself, and must not disturb the threads that create subgroups meanwhile.
   if ((position_.flags & ProgramPosition::kInLoop) == 0) subgroup_origin_.position = position_;
+
   started_sequence_ = uncounted_sequence_ = recovery_sequence_ = 0;
-  has_failed_call_ = has_requested_recovery_ = has_unstable_marks_ = false;
+  epoch_state_ = EpochState::kRunning;
+  has_failed_call_ = is_block_retry_ = false;
   pending_marks_.clear();
   candidate_mark_.reset();
+  record_named_position();
+}
+
+// The job's exchanges, and those of the communicator whose position is unknown, are the way to a known one.
+ProgramPosition PositionTracker::get_position_in_unknown_family() const {
+  const std::thread::id thread = std::this_thread::get_id();
+  if (origin_.family->unknown_thread != thread || unknown_thread_ == thread || (is_job() && is_in_exchange_))
+    return get_position();
+  return add_hash({.flags = ProgramPosition::kUnknown | ProgramPosition::kAfterSubgroupCalls}, rank_, 0);
+}
+
+void PositionTracker::release_unknown_thread() {
+  std::thread::id thread = std::exchange(unknown_thread_, {});
+  origin_.family->unknown_thread.compare_exchange_strong(thread, {});
 }
 
 std::optional<std::size_t> PositionTracker::get_state_size() const {
-  return has_restored_ && stable_mark_ ? std::optional(stable_mark_->state.size()) : std::nullopt;
+  return state_type_ && stable_mark_ ? std::optional(stable_mark_->state.size()) : std::nullopt;
 }
 
 const Mark& PositionTracker::get_stable_mark(Bytes initial_state) {
@@ -101,7 +118,6 @@ void PositionTracker::set_mark(Bytes state) {
   Mark& mark = pending_marks_.back().mark;
   mark.index = mark_index_ + 1;
   mark.state.assign(state.begin(), state.end());
-  has_unstable_marks_ = true;
   move_to_mark(mark);
 }
 
@@ -114,19 +130,10 @@ void PositionTracker::stabilize_marks(std::uint64_t sequence, bool has_all_ranks
     stable_mark_ = std::move(candidate_mark_->mark);
     candidate_mark_.reset();
   }
-  has_unstable_marks_ = candidate_mark_ || !pending_marks_.empty();
 }
 
-// It omits the mark's index, which depends on how often the program has repeated the mark.
-std::uint64_t PositionTracker::hash_progress() const {
-  const std::array<std::uint64_t, 3> fields{state_hash_, call_count_, position_.loop_count};
-  return XXH3_64bits(fields.data(), sizeof fields);
-}
-
-void PositionTracker::restore_mark(Mark mark, bool has_new_process) {
-  failure_count_ = has_new_process ? 0 : count_repeated_failures();
-  failure_hash_ = hash_progress();
-  has_restored_ = true;
+void PositionTracker::restore_mark(Mark mark, std::string state_type) {
+  state_type_ = std::move(state_type);
   position_.loop_count = 0;
   move_to_mark(mark);
   stable_mark_ = std::move(mark);
@@ -137,7 +144,7 @@ void PositionTracker::move_to_mark(const Mark& mark) {
   mark_index_ = mark.index;
   state_hash_ = XXH3_64bits(mark.state.data(), mark.state.size());
   position_.mark_index = static_cast<std::uint32_t>(mark.index);
-  position_.flags = ProgramPosition::kHasMark;
+  position_.flags = (position_.flags & kUnknownFlags) | ProgramPosition::kHasMark;
   reset_counts();
 }
 
@@ -162,26 +169,33 @@ void PositionTracker::reset_counts() {
   position_.call_count = call_count_ = 0;
   position_.block_count = block_count_ = 0;
   permanent_failure_count_ = program_recovery_count_ = 0;
+  record_named_position();
   update_hash();
 }
 
 void PositionTracker::record_agreement() {
-  rank_salt_ = 0;
-  position_.flags &= ~(ProgramPosition::kUnknown | ProgramPosition::kAfterSkippedCall);
+  position_.flags &= ~kUnknownFlags;
+  if (is_job()) unknown_thread_ = std::this_thread::get_id();  // A position of the job holds for its subgroups too.
+  release_unknown_thread();
   update_hash();
   const std::lock_guard lock(mutex_);
   subgroup_origin_.position = get_initial_position();
 }
 
 void PositionTracker::update_hash() {
-  if (rank_salt_ != 0) position_.flags |= ProgramPosition::kUnknown;
-  const std::uint64_t salt = (std::uint64_t{permanent_failure_count_} << 32U) + rank_salt_;
+  std::uint64_t salt = std::uint64_t{permanent_failure_count_} << 32U;
+  if ((position_.flags & ProgramPosition::kUnknown) != 0) {
+    salt = rank_;
+  } else if ((position_.flags & ProgramPosition::kAfterFirstFailure) != 0) {
+    salt += first_epoch_;
+  }
   position_ = add_hash(position_, state_hash_ + salt, origin_.position.hash + connection_index_);
 }
 
 SubgroupOrigin PositionTracker::create_subgroup_origin() {
   const std::lock_guard lock(mutex_);
-  has_created_subgroup_ = true;
+  origin_.family->has_subgroup = true;
+  ++origin_.family->call_count;
   return subgroup_origin_;
 }
 

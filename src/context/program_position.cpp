@@ -6,14 +6,15 @@ namespace rankscan {
 namespace {
 
 constexpr const char* kAdvice =
-    "; to continue after a restart, mark each step with set_mark(), and call restore_mark() after connect() and after "
-    "each recover()";
+    "; call restore_mark() after connect() and after each recover(), and mark each step with set_mark()";
 
 std::string describe_position(const ProgramPosition& position) {
-  if ((position.flags & ProgramPosition::kAfterSkippedCall) != 0)
-    return "the start + a failed call that it has not repeated with the same input";
-  if ((position.flags & ProgramPosition::kUnknown) != 0) return "an unknown position after calls of subgroups";
-  if ((position.flags & ProgramPosition::kInExchange) != 0) return "the entry of a step loop, or restore_mark()";
+  if ((position.flags & ProgramPosition::kAfterSubgroupCalls) != 0)
+    return "an unknown position after calls of subgroups";
+  if ((position.flags & ProgramPosition::kUnknown) != 0)
+    return "an unknown position after recover() without a failed call";
+  if ((position.flags & ProgramPosition::kInExchange) != 0)
+    return "the entry of a step loop, restore_mark() or the end of run_with_recovery()";
   std::string text =
       (position.flags & ProgramPosition::kHasMark) != 0 ? fmt::format("mark {}", position.mark_index) : "the start";
   if (position.connection_index != 0) text += fmt::format(" of connect() number {}", position.connection_index + 1);
@@ -24,7 +25,7 @@ std::string describe_position(const ProgramPosition& position) {
   text += fmt::format(" + {} successful call{}", position.call_count, position.call_count == 1 ? "" : "s");
   if (position.block_count != 0) text += fmt::format(" + {} completed run_with_recovery", position.block_count);
   if ((position.flags & ProgramPosition::kAfterPermanentFailure) != 0) text += " + a permanent failure";
-  if ((position.flags & ProgramPosition::kBeforeNextCall) != 0) text += " + recover() without a failed call";
+  if ((position.flags & ProgramPosition::kAfterFirstFailure) != 0) text += " + recover()";
   return text;
 }
 
@@ -34,11 +35,11 @@ std::string describe_position_mismatch(int first_rank, const ProgramPosition& fi
                                        const ProgramPosition& second) {
   const std::string first_text = describe_position(first);
   const std::string second_text = describe_position(second);
-  if (first_text == second_text && (first.flags & ProgramPosition::kUnknown) == 0) {
+  if (first_text == second_text &&
+      (first.flags & (ProgramPosition::kUnknown | ProgramPosition::kAfterFirstFailure)) == 0) {
     if ((first.flags & ProgramPosition::kInExchange) != 0 || (first.flags & ProgramPosition::kHasMark) == 0) {
       return fmt::format(
-          "mismatched positions: ranks {} and {} have created their subgroup at different positions of "
-          "its parent{}",
+          "mismatched positions: ranks {} and {} have created their subgroup at different positions of its parent{}",
           first_rank, second_rank, kAdvice);
     }
     return fmt::format("mismatched positions: the state of mark {} differs between ranks {} and {}", first.mark_index,

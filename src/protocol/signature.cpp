@@ -102,12 +102,15 @@ Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signatur
     message = fmt::format("mismatched calls: {} is {} on rank {} and {} on rank {}", lower_parameter->first,
                           lower_parameter->second, lower_rank, upper_parameter->second, upper_rank);
   }
+  // A wait inside a call group sends the calls so far.
+  const bool is_group =
+      read_text(first, 0).starts_with(kGroupNamePrefix) || read_text(second, 0).starts_with(kGroupNamePrefix);
+  const bool may_be_wait = first.is_inserted != second.is_inserted || (is_group && first.position == second.position);
   return {.code = StatusCode::kMismatch,
           .message = std::move(message),
           .ranks = {lower_rank, upper_rank},
           .invalid_execution = execution,
-          .failure_cause =
-              first.is_inserted != second.is_inserted ? FailureCause::kDeferredWait : FailureCause::kUnspecified};
+          .failure_cause = may_be_wait ? FailureCause::kDeferredWait : FailureCause::kUnspecified};
 }
 
 }  // namespace rankscan::protocol

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "context/batch_chain.hpp"
 #include "context/lane_types.hpp"
@@ -11,6 +12,9 @@
 #include "rankscan/call.hpp"
 
 namespace rankscan::protocol {
+
+// The beginning of the operator name of a call that fuses those of a call group.
+inline constexpr std::string_view kGroupNamePrefix = "group of ";
 
 // Trivially copyable and without padding, so it is hashed and sent as bytes.
 struct Signature {

@@ -117,6 +117,7 @@ Status Communicator::recover() {
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
+  if (!status.ok()) state_->get_loop_state().position.record_returned_failure();
   state_->get_epoch().rethrow_idle_exception();
   return status;
 }
@@ -162,6 +163,12 @@ bool Communicator::should_chain(const Batch& batch, detail::BatchScope scope,
 }
 
 Status Communicator::fail_call(const Status& cause) {
+  if (detail::LoopState& loop_state = state_->get_loop_state(); !loop_state.is_in_loop)
+    loop_state.position.record_abandonment();
+  return refuse_call(cause);
+}
+
+Status Communicator::refuse_call(const Status& cause) {
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
   // The cause of a transient failure belongs to the communicator on which it occurred.
   const protocol::ArgumentErrorKind kind{is_resource_error ? cause.code() : StatusCode::kInvalidArgument,

@@ -10,7 +10,6 @@
 
 #include "job/stage_imports.hpp"
 #include "protocol/engine/call_group.hpp"
-#include "rank/call_hash.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
@@ -43,6 +42,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
+  loop_state_.position.record_connection(rank_, epoch_->get_region().get_settings().recovery_count);
   loop_state_.is_subgroup = spec_.id != 0;
   loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
   loop_state_.send_output_report = std::bind_front(&Session::send_output_report, session_.get());
@@ -68,7 +68,7 @@ void CommunicatorState::attach() {
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
     if (epoch_) {
       epoch_->get_engine().record_recovery();
-      loop_state_.position.record_recovery(rank_, epoch->get_region().get_settings().has_new_process);
+      loop_state_.position.record_recovery(loop_state_.is_in_loop, epoch->get_region().get_settings().has_new_process);
     }
     epoch_ = std::move(epoch);
     loop_state_.host_set_id = epoch_->get_region().get_settings().host_set_id;
@@ -183,13 +183,9 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
                                                      protocol::BatchInput batch) {
-  if (loop_state_.position.needs_first_call(loop_state_.history->may_restart()) && call.argument_error == nullptr)
-      [[unlikely]] {
-    loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt, rank_);
-  }
   if (may_have_local_input(call)) raise_relocation(Relocation::kForbidden);
   staging_cache_.prepare_buffer(pending.staging, call);
-  pending.position = loop_state_.position.get_position();
+  pending.position = loop_state_.position.get_call_position();
   epoch_->get_engine().start(pending, call, batch);
   loop_state_.position.record_start(pending.sequence);
 }
@@ -292,9 +288,12 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
     raise_relocation(Relocation::kForbidden);
     if (loop_state_.has_unrequested_placement) throw Error(StatusCode::kInvalidArgument, kUnrequestedPlacementText);
   }
-  const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
-  CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
+  CommunicatorSpec spec;
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
+  // The identifier omits the members' order, so that ranks with different orders meet, and are refused.
+  std::vector<std::uint64_t> identity = {spec_.id, tag};
+  identity.insert(identity.end(), distinct.begin(), distinct.end());
+  spec.id = XXH3_64bits(identity.data(), std::span(identity).size_bytes()) | 1U;  // 0 is the job's communicator.
   const detail::SubgroupOrigin child_origin = loop_state_.position.create_subgroup_origin();
   auto history = std::make_shared<detail::ConnectionHistory>();
   history->has_restart_option = loop_state_.history->may_restart();

@@ -1,28 +1,19 @@
 #include "rankscan/request.hpp"
 
-#include <cxxabi.h>
 #include <fmt/format.h>
 
-#include <cstdlib>
 #include <utility>
 
+#include "base/type_name.hpp"
 #include "rank/communicator_state.hpp"
 
 namespace rankscan {
-namespace {
-
-std::string get_type_name(const std::type_info& type) {
-  const std::unique_ptr<char, decltype(&std::free)> name(abi::__cxa_demangle(type.name(), nullptr, nullptr, nullptr),
-                                                         &std::free);
-  return name ? name.get() : type.name();
-}
-
-}  // namespace
 
 void detail::check_view_type(const std::type_info* view_type, const std::type_info* element_type) {
   if (view_type == nullptr || element_type == nullptr || *view_type == *element_type) return;
-  throw Error(StatusCode::kInvalidArgument, fmt::format("the view type is {}, but the element type of the call is {}",
-                                                        get_type_name(*view_type), get_type_name(*element_type)));
+  throw Error(StatusCode::kInvalidArgument,
+              fmt::format("the view type is {}, but the element type of the call is {}",
+                          demangle_type_name(view_type->name()), demangle_type_name(element_type->name())));
 }
 
 [[gnu::hot]] Request::Request(std::shared_ptr<runtime::CommunicatorState> state, protocol::PendingCall* call,
@@ -50,6 +41,7 @@ void detail::check_view_type(const std::type_info* view_type, const std::type_in
 [[gnu::hot]] Status Request::wait() {
   if (call_ == nullptr) return {};
   const Status& status = state_->wait(*call_);
+  if (!status.ok()) state_->get_loop_state().position.record_returned_failure();
   state_->get_epoch().rethrow_idle_exception();
   return status;
 }
@@ -70,7 +62,9 @@ std::optional<Status> detail::test_without_timeout(Request& request) {
   if (call_->call.commit == Commit::kDeferred && !call_->outcome && !call_->group) {
     state_->get_epoch().wait_until(*call_, protocol::Goal::kValue);
     state_->get_epoch().rethrow_idle_exception();
-    return state_->get_epoch().get_engine().read_value(*call_);
+    Provisional value = state_->get_epoch().get_engine().read_value(*call_);
+    if (!value.status.ok()) state_->get_loop_state().position.record_returned_failure(/*is_provisional=*/true);
+    return value;
   }
   Provisional result{.status = wait(), .element_type = call_->call.operation.element_type};
   if (!result.status.ok()) return result;

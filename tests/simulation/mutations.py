@@ -167,8 +167,8 @@ ENDING_MUTATIONS = [
 # For loop_simulator --positions.
 POSITION_MUTATIONS = [
     Mutation("position-is-not-compared", "engine/execution_state.hpp", " + program_position.hash", ""),
-    Mutation("mark-is-stable-at-once", "../context/position_tracker.cpp", "has_unstable_marks_ = true;",
-             "stable_mark_ = mark;"),
+    Mutation("mark-is-stable-at-once", "../context/position_tracker.cpp", "mark.state.assign(state.begin(), state.end());",
+             "mark.state.assign(state.begin(), state.end()); stable_mark_ = mark;"),
 ]
 
 # No seed of a simulator finds these. Each entry has a test program, the test that must fail, and the defect.

@@ -78,9 +78,9 @@ void convert_collective_arguments(ArrayCommunicator& communicator, const std::fu
   try {
     convert();
   } catch (const py::error_already_set& error) {
-    communicator.fail_call(record_python_error(error));
+    communicator.refuse_call(record_python_error(error));
   } catch (const std::exception& error) {
-    communicator.fail_call(error.what());
+    communicator.refuse_call(error.what());
   }
 }
 

@@ -184,6 +184,12 @@ void ArrayCommunicator::fail_call(const std::string& message, bool is_resource_e
   throw Error(cause);
 }
 
+void ArrayCommunicator::refuse_call(const std::string& message) {
+  const Status cause(StatusCode::kInvalidArgument, message);
+  run_exclusively([&](Communicator& communicator) { return communicator.refuse_call(cause); });
+  throw Error(cause);
+}
+
 StepLoopSummary ArrayCommunicator::run_loop(const OperatorView& operation, StepProgram& program,
                                             std::span<std::byte> carry, const StepLoopOptions& options) {
   get_communicator();
@@ -214,8 +220,10 @@ void ArrayCommunicator::run_loop_callback(const std::function<void()>& callback)
 
 void ArrayCommunicator::recover() {
   run_exclusively([&](Communicator& communicator) {
+    // A wait before the recovery would count as if the program had got the call's failure.
+    Status status = communicator.recover();
     wait_for_incomplete_calls();
-    return communicator.recover();
+    return status;
   });
 }
 
@@ -223,16 +231,19 @@ void ArrayCommunicator::restore_mark(const py::object& state) {
   py::array array = state.is_none() ? make_array(py::dtype("u1"), std::array<py::ssize_t, 1>{0})
                                     : require_writable_array(state, "state");
   std::vector<std::byte> bytes = copy_state(array);
+  const std::string type = state.is_none() ? "" : describe_array(array);
   run_exclusively([&](Communicator& communicator) {
-    restore_mark_bytes(communicator, bytes);
+    restore_mark_bytes(communicator, bytes, type);
     return Status();
   });
   array[py::ellipsis()] = make_array(array.dtype(), get_shape(array), bytes.data());
 }
 
 void ArrayCommunicator::set_mark(const py::object& state) {
-  const std::vector<std::byte> bytes = copy_state(convert_to_array(state, "state"));
-  set_mark_bytes(get_communicator(), bytes);
+  const py::array array = convert_to_array(state, "state");
+  const std::vector<std::byte> bytes = copy_state(array);
+  const std::string type = describe_array(array);
+  set_mark_bytes(get_communicator(), bytes, type);
 }
 
 std::shared_ptr<ArrayCommunicator> ArrayCommunicator::split(int color, int key) {

@@ -49,6 +49,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   void end_group();
   // Fails the next call of all ranks, and throws the agreed failure.
   [[noreturn]] void fail_call(const std::string& message, bool is_resource_exhausted = false);
+  // Likewise, instead of a call whose arguments are invalid.
+  [[noreturn]] void refuse_call(const std::string& message);
   StepLoopSummary run_loop(const OperatorView& operation, StepProgram& program, std::span<std::byte> carry,
                            const StepLoopOptions& options);
   // Runs a collective function of the library, which throws Error, without the GIL.

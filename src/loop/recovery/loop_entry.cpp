@@ -18,8 +18,6 @@ namespace {
 // Keeps each call of a transfer far below the timeout.
 constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
 
-thread_local std::function<void()> recovery_callback;
-
 // Lets the ranks that have lost contact in the final barrier of the latest loop return from it. A failed call needs no
 // handling, because the program's next call returns its failure.
 Status confirm_loop_end(Communicator& communicator) {
@@ -45,11 +43,35 @@ Status confirm_loop_end(Communicator& communicator) {
 
 }  // namespace
 
-ScopedRecoveryCallback::ScopedRecoveryCallback(std::function<void()> callback) {
-  recovery_callback = std::move(callback);
+// A log receives all outcomes or none, since a loop can be selected only among all candidates.
+void transfer_outcomes(Communicator& communicator, const OfferRange<LoopEntryOffer>& range) {
+  ResultLog& log = get_result_log(communicator);
+  if (range.least.loop_index < range.greatest.first_logged_index) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
+                            "were dropped, because a rank keeps about {} MiB of results",
+                            range.least_rank, range.greatest.loop_index + 1, range.greatest.first_logged_index,
+                            ResultLog::kDefaultMaxBytes >> 20U));
+  }
+  const int sender = static_cast<int>(range.greatest_rank);
+  const std::size_t expected_bytes = std::min<std::size_t>(range.greatest.logged_bytes, kMaxTransferBytes);
+  std::vector<LoopOutcome> missing_outcomes;
+  for (std::uint64_t index = range.least.loop_index; index < range.greatest.loop_index;) {
+    std::vector<LoopOutcome> outcomes;
+    if (communicator.rank() == sender) outcomes = log.copy_outcomes(index, kMaxTransferBytes);
+    for (LoopOutcome& outcome : broadcast_fields(communicator, outcomes, sender, expected_bytes)) {
+      if (index++ >= log.get_end_index()) missing_outcomes.push_back(std::move(outcome));
+    }
+  }
+  if (!missing_outcomes.empty()) log.add_received_outcomes(std::move(missing_outcomes), range.greatest.result_hash);
 }
 
-ScopedRecoveryCallback::~ScopedRecoveryCallback() { recovery_callback = nullptr; }
+LoopEntryOffer describe_log(const ResultLog& log) {
+  return {.loop_index = log.get_end_index(),
+          .failure_count = log.get_failure_count(),
+          .first_logged_index = log.get_first_index(),
+          .logged_bytes = log.get_total_bytes()};
+}
 
 LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration,
                      std::span<const std::byte> initial_carry)
@@ -74,21 +96,23 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
 bool LoopEntry::enter_loop() {
   detail::LoopState& state = detail::get_loop_state(communicator_);
   const detail::ExchangeScope scope(state.position);
-  if (recovery_callback && communicator_.get_recovery_count() > recovery_count_) recovery_callback();
   while (true) {
     const std::uint64_t index = index_ ? *index_ : log_.select_loop(configuration_.result_hash);
     if (index < log_.get_end_index()) {
+      check_identity();
       index_ = index;
       return false;
     }
     const PositionSummary summary = offer_position();
     if (index_ && summary.has_late_rank()) return false;
-    if (!summary.loop_ends.is_empty()) continue;
+    log_.record_visible_end(summary.has_visible_loop_end != 0);
+    if (const auto range = summary.find_block_transfer()) transfer_outcomes(communicator_, *range);
+    if (summary.has_rank_at_end()) continue;
     must_rewind_ = !summary.marks.is_empty();
     if (must_rewind_) throw Error(make_rewind_error(summary));
     const OfferRange<LoopEntryOffer>& range = summary.loops;
     if (range.least.loop_index < range.greatest.loop_index) {
-      transfer_outcomes(range);
+      transfer_outcomes(communicator_, range);
       continue;
     }
     if (range.least.failure_count != range.greatest.failure_count) {
@@ -115,7 +139,11 @@ bool LoopEntry::enter_loop() {
                       "one on all ranks, because rank 0 can move to another host",
                       carries.least_rank, carries.greatest_rank));
     }
+    check_identity();
     share_initial_carry(summary);
+    log_.record_entry();
+    log_.set_finished_block_count(summary.finished_block_count);
+    has_ambiguous_callback_ = summary.has_ambiguous_callback != 0;
     is_delivered_ = summary.has_undelivered_loop == 0;
     // A restarted rank may have omitted the connections of finished loops.
     const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.value);
@@ -126,45 +154,46 @@ bool LoopEntry::enter_loop() {
   }
 }
 
+// A program that has recorded a loop as finished may omit it, and call a later loop with equal settings instead.
+void LoopEntry::check_identity() const {
+  if (configuration_.has_identity || !log_.may_be_ahead()) return;
+  throw std::runtime_error(
+      "this rank was restarted after the last step of a step loop without an identity, and could have called a later "
+      "one; give each loop its own output.identity, or use marks");
+}
+
+// After the barrier, the ranks that survive this one know that its program may have the result.
+void LoopEntry::announce_result() {
+  if (!has_ambiguous_callback_) return;
+  has_announced_result_ = true;
+  communicator_.barrier().throw_if_failed();
+}
+
 PositionSummary LoopEntry::offer_position() try {
   const int rank = communicator_.rank();
-  const LoopEntryOffer offer{log_.get_end_index(),         log_.get_failure_count(),     configuration_.settings_hash,
-                             has_initial_carry_ ? 1U : 0U, has_run_all_steps_ ? 1U : 0U, log_.get_first_index(),
-                             log_.get_total_bytes(),       configuration_.result_hash};
+  const detail::LoopState& state = detail::get_loop_state(communicator_);
+  const bool has_ambiguous_callback = configuration_.has_finish_callback && !configuration_.has_identity &&
+                                      state.history->may_restart() && !state.is_subgroup &&
+                                      !state.position.get_state_size();
+  LoopEntryOffer offer = describe_log(log_);
+  offer.settings_hash = configuration_.settings_hash;
+  offer.has_initial_carry = has_initial_carry_ ? 1U : 0U;
+  offer.has_run_all_steps = has_run_all_steps_ ? 1U : 0U;
+  offer.result_hash = configuration_.result_hash;
   return exchange_positions(
       communicator_, {.loops = make_range(offer, rank),
                       .entered_loops = make_value_range(index_ ? std::optional(*index_ + 1) : std::nullopt, rank),
                       .repetition_paths = make_value_range(repetition_path_, rank),
                       .initial_carries = make_value_range(configuration_.initial_checksum, rank),
                       .held_carries = make_value_range(initial_hash_, rank),
+                      .has_ambiguous_callback = has_ambiguous_callback ? 1U : 0U,
+                      .has_visible_loop_end = has_announced_result_ ? 1U : 0U,
                       .has_undelivered_loop = is_delivered_ ? 0U : 1U});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
   throw Error(append_to_message(error.status(),
                                 "; a restarted rank cannot rejoin a step loop if the program makes collective calls "
                                 "before that loop, so make them in on_start or on_finish, or use marks"));
-}
-
-// A log receives all outcomes or none, since a loop can be selected only among all candidates.
-void LoopEntry::transfer_outcomes(const OfferRange<LoopEntryOffer>& range) {
-  if (range.least.loop_index < range.greatest.first_logged_index) {
-    throw Error(StatusCode::kResourceExhausted,
-                fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
-                            "were dropped, because a rank keeps about {} MiB of results",
-                            range.least_rank, range.greatest.loop_index + 1, range.greatest.first_logged_index,
-                            ResultLog::kDefaultMaxBytes >> 20U));
-  }
-  const int sender = static_cast<int>(range.greatest_rank);
-  const std::size_t expected_bytes = std::min<std::size_t>(range.greatest.logged_bytes, kMaxTransferBytes);
-  std::vector<LoopOutcome> missing_outcomes;
-  for (std::uint64_t index = range.least.loop_index; index < range.greatest.loop_index;) {
-    std::vector<LoopOutcome> outcomes;
-    if (communicator_.rank() == sender) outcomes = log_.copy_outcomes(index, kMaxTransferBytes);
-    for (LoopOutcome& outcome : broadcast_fields(communicator_, outcomes, sender, expected_bytes)) {
-      if (index++ >= log_.get_end_index()) missing_outcomes.push_back(std::move(outcome));
-    }
-  }
-  if (!missing_outcomes.empty()) log_.add_received_outcomes(std::move(missing_outcomes), range.greatest.result_hash);
 }
 
 // If no rank has it yet, all offers are equal, so the sender is rank 0.

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -14,15 +13,10 @@
 
 namespace rankscan::loop {
 
-// While it exists, the loops of this thread call `callback` before their first call after each recovery. It repeats the
-// collective calls that a restarted rank makes before it reaches the loop. Both make them in a detail::ExchangeScope.
-class ScopedRecoveryCallback {
- public:
-  explicit ScopedRecoveryCallback(std::function<void()> callback);
-  ScopedRecoveryCallback(const ScopedRecoveryCallback&) = delete;
-  ScopedRecoveryCallback& operator=(const ScopedRecoveryCallback&) = delete;
-  ~ScopedRecoveryCallback();
-};
+// Collective: the rank of `range.greatest` sends the outcomes that other ranks' logs lack.
+void transfer_outcomes(Communicator& communicator, const OfferRange<LoopEntryOffer>& range);
+// The fields of an offer that describe `log`.
+LoopEntryOffer describe_log(const ResultLog& log);
 
 // One call of a loop, through all its attempts.
 class LoopEntry {
@@ -35,6 +29,8 @@ class LoopEntry {
   // ranks.
   [[nodiscard]] bool enter_loop();
   void record_last_step() { has_run_all_steps_ = true; }
+  // Collective, before a callback gives the loop's result to the program. Throws Error.
+  void announce_result();
   // This rank has reached the loop's final barrier, and only timeouts have followed. enter_loop() clears it unless all
   // ranks have it.
   void set_delivered(bool is_delivered) { is_delivered_ = is_delivered; }
@@ -49,7 +45,7 @@ class LoopEntry {
 
  private:
   PositionSummary offer_position();
-  void transfer_outcomes(const OfferRange<LoopEntryOffer>& range);
+  void check_identity() const;
   void share_initial_carry(const PositionSummary& summary);
 
   Communicator& communicator_;
@@ -63,6 +59,8 @@ class LoopEntry {
   std::optional<std::uint64_t> repetition_path_;
   bool has_initial_carry_ = false;
   bool has_run_all_steps_ = false;
+  bool has_ambiguous_callback_ = false;  // See PositionSummary.
+  bool has_announced_result_ = false;
   bool is_delivered_ = false;
   bool must_rewind_ = false;
 };

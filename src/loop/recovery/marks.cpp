@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/type_name.hpp"
 #include "context/loop_state.hpp"
 #include "loop/recovery/loop_scope.hpp"
 #include "loop/recovery/position_exchange.hpp"
@@ -19,6 +20,10 @@ namespace {
   throw Error(communicator.fail_call({StatusCode::kInvalidArgument, std::move(message)}));
 }
 
+std::string format_type(std::string_view type) {
+  return type.empty() ? "bytes" : demangle_type_name(std::string(type));
+}
+
 // An empty state does not tell where the program continues, so no loop after it repeats one of an earlier epoch.
 std::uint64_t hash_mark(Communicator& job, std::size_t state_size) {
   return state_size == 0 ? job.get_recovery_count() : detail::get_loop_state(job).position.get_state_hash();
@@ -26,7 +31,7 @@ std::uint64_t hash_mark(Communicator& job, std::size_t state_size) {
 
 }  // namespace
 
-void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) {
+void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state, std::string_view type) {
   const loop::LoopScope loop_scope(communicator);
   detail::LoopState& loop_state = detail::get_loop_state(communicator);
   detail::PositionTracker& position = loop_state.position;
@@ -37,6 +42,11 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) 
                    "with several stages stores the stage in its mark");
   }
   const bool has_restored = position.get_state_size().has_value();
+  if (has_restored && type != position.get_state_type()) {
+    fail_all_ranks(communicator,
+                   fmt::format("the state of restore_mark() has the type {}, but had {} in an earlier call",
+                               format_type(type), format_type(position.get_state_type())));
+  }
   detail::Mark mark = position.get_stable_mark(state);
 
   const detail::ExchangeScope exchange_scope(position);
@@ -44,15 +54,22 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) 
   const loop::PositionSummary offer{
       .marks = loop::make_range(loop::MarkOffer{mark.index, mark.state.size(), has_restored ? 1U : 0U}, rank),
       .mark_states = loop::make_value_range(XXH3_64bits(mark.state.data(), mark.state.size()), rank),
-      .has_new_process = has_restored ? 0U : 1U};
+      .mark_types = loop::make_value_range(
+          type.empty() ? std::nullopt : std::optional(XXH3_64bits(type.data(), type.size())), rank)};
   loop::PositionSummary summary = loop::exchange_positions(communicator, offer);
-  while (!summary.loop_ends.is_empty()) summary = loop::exchange_positions(communicator, offer);
+  while (summary.has_rank_at_end()) summary = loop::exchange_positions(communicator, offer);
   if (!summary.loops.is_empty()) throw Error(loop::make_rewind_error(summary));
   if (const auto& range = summary.connections; range.has_different_offers()) {
     throw Error(StatusCode::kMismatch,
                 fmt::format("mismatched positions: rank {} is in connect() number {}, and rank {} in number {}; a mark "
                             "belongs to one connection",
                             range.least_rank, range.least.value + 1, range.greatest_rank, range.greatest.value + 1));
+  }
+  if (const auto& range = summary.mark_types; range.has_different_offers()) {
+    throw Error(
+        StatusCode::kMismatch,
+        fmt::format("mismatched marks: the state of restore_mark() has different types on ranks {} and {}",
+                    std::min(range.least_rank, range.greatest_rank), std::max(range.least_rank, range.greatest_rank)));
   }
   const loop::MarkOffer& latest = summary.marks.greatest;
   // Calls of subgroups do not compare marks, so all ranks must leave with one state.
@@ -74,12 +91,13 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) 
                                              state.size(), mark.state.size()));
   }
   std::ranges::copy(mark.state, state.begin());
-  position.restore_mark(std::move(mark), summary.has_new_process != 0);
+  position.restore_mark(std::move(mark), std::string(type));
   loop::get_result_log(communicator) = loop::ResultLog();
+  loop::get_result_log(communicator).set_finished_block_count(summary.finished_block_count);
   if (!loop_state.is_subgroup) loop_state.history->directory_keys->restore_mark(hash_mark(communicator, state.size()));
 }
 
-void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state) {
+void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state, std::string_view type) {
   detail::LoopState& loop_state = detail::get_loop_state(communicator);
   const std::optional<std::size_t> state_size = loop_state.position.get_state_size();
   if (loop_state.is_in_loop)
@@ -89,6 +107,11 @@ void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("the state of set_mark() has {} bytes, but that of restore_mark() had {}", state.size(),
                             *state_size));
+  }
+  if (type != loop_state.position.get_state_type()) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the state of set_mark() has the type {}, but that of restore_mark() had {}",
+                            format_type(type), format_type(loop_state.position.get_state_type())));
   }
   loop_state.position.set_mark(state);
   if (!loop_state.is_subgroup) loop_state.history->directory_keys->set_mark(hash_mark(communicator, state.size()));

@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "context/loop_state.hpp"
+#include "loop/recovery/result_log.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -25,26 +28,40 @@ OfferRange<Offer> merge_ranges(OfferRange<Offer> lower, const OfferRange<Offer>&
 PositionSummary merge_summaries(const PositionSummary& lower, const PositionSummary& upper) noexcept {
   return {merge_ranges(lower.loops, upper.loops),
           merge_ranges(lower.marks, upper.marks),
+          merge_ranges(lower.block_ends, upper.block_ends),
           merge_ranges(lower.loop_ends, upper.loop_ends),
           merge_ranges(lower.entered_loops, upper.entered_loops),
           merge_ranges(lower.repetition_paths, upper.repetition_paths),
           merge_ranges(lower.mark_states, upper.mark_states),
           merge_ranges(lower.initial_carries, upper.initial_carries),
           merge_ranges(lower.held_carries, upper.held_carries),
+          merge_ranges(lower.mark_types, upper.mark_types),
+          merge_ranges(lower.block_logs, upper.block_logs),
           merge_ranges(lower.connections, upper.connections),
-          lower.has_new_process | upper.has_new_process,
+          std::max(lower.finished_block_count, upper.finished_block_count),
+          lower.has_ambiguous_callback | upper.has_ambiguous_callback,
+          lower.has_visible_loop_end | upper.has_visible_loop_end,
           lower.has_undelivered_loop | upper.has_undelivered_loop};
 }
 
 }  // namespace
+
+std::optional<OfferRange<LoopEntryOffer>> PositionSummary::find_block_transfer() const {
+  if (loops.is_empty() || block_ends.is_empty() || !marks.is_empty() || !loop_ends.is_empty() ||
+      block_ends.least.value < finished_block_count || loops.least.loop_index >= block_logs.greatest.loop_index) {
+    return std::nullopt;
+  }
+  return merge_ranges(loops, block_logs);
+}
 
 OfferRange<ValueOffer> make_value_range(std::optional<std::uint64_t> value, int rank) {
   return value ? make_range(ValueOffer{*value}, rank) : OfferRange<ValueOffer>{};
 }
 
 PositionSummary exchange_positions(Communicator& communicator, PositionSummary offer) {
-  const std::uint32_t connection_count = detail::get_loop_state(communicator).history->connection_count;
-  offer.connections = make_value_range(connection_count - 1, communicator.rank());
+  const detail::ConnectionHistory& history = *detail::get_loop_state(communicator).history;
+  offer.connections = make_value_range(history.connection_count - 1, communicator.rank());
+  offer.finished_block_count = get_result_log(communicator).get_finished_block_count();
   PositionSummary summary;
   const auto operation = make_operator("rankscan-step-loop-entry-or-restore-mark", PositionSummary{}, &merge_summaries,
                                        {.is_exact = true});

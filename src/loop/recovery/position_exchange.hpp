@@ -1,5 +1,6 @@
-// The first call of restore_mark(), of each attempt of a step loop, and of a recovery at the end of a loop. Ranks can
-// make it at different positions, and learn from it where all of them continue.
+// The first call of restore_mark(), of each attempt of a step loop, and of a recovery at the end of a loop, and the
+// last call of run_with_recovery. Ranks can make it at different positions, and learn from it where all of them
+// continue.
 #pragma once
 
 #include <cstdint>
@@ -51,19 +52,32 @@ struct ValueOffer {
   [[nodiscard]] auto get_order() const { return std::tie(value); }
 };
 
-// Each rank contributes to exactly one of `loops`, `marks` and `loop_ends`.
+// Each rank contributes to exactly one of `loops`, `marks`, `block_ends` and `loop_ends`.
 struct PositionSummary {
   OfferRange<LoopEntryOffer> loops{};
   OfferRange<MarkOffer> marks{};
+  OfferRange<ValueOffer> block_ends{};     // The finished_block_count of a rank whose attempt has returned.
   OfferRange<ValueOffer> loop_ends{};      // The number of the loop that has returned, from 1, or 0 if it has thrown.
   OfferRange<ValueOffer> entered_loops{};  // The number of the loop that a rank of `loops` has entered before.
   OfferRange<ValueOffer> repetition_paths{};  // hash_path() at the call of a loop that equals an earlier one.
   OfferRange<ValueOffer> mark_states{};       // The hash of the state of a MarkOffer.
   OfferRange<ValueOffer> initial_carries{};   // See LoopConfiguration::initial_checksum.
   OfferRange<ValueOffer> held_carries{};      // The hash of the bytes of LoopEntry::get_initial_carry().
+  OfferRange<ValueOffer> mark_types{};        // The hash of its type, unless that is unknown.
+  OfferRange<LoopEntryOffer> block_logs{};    // The ResultLog of a rank of `block_ends`.
   OfferRange<ValueOffer> connections{};
-  std::uint64_t has_new_process = 0;       // A MarkOffer lacks has_restored.
+  std::uint64_t finished_block_count = 0;  // The greatest ResultLog::get_finished_block_count().
+  // A rank that can restart gives on_finish to a loop without an identity.
+  std::uint64_t has_ambiguous_callback = 0;
+  // The program of a process that has since died may have learned that the latest loop of the others has finished.
+  std::uint64_t has_visible_loop_end = 0;
   std::uint64_t has_undelivered_loop = 0;  // A rank of `loops` lacks LoopEntry::is_delivered().
+
+  // All ranks must make another exchange, after those at the end of a loop or of a block have reacted to this one.
+  [[nodiscard]] bool has_rank_at_end() const { return !loop_ends.is_empty() || !block_ends.is_empty(); }
+  // The range of the logs of a restarted rank at a loop's entry and of the ranks at a block's end, if the former needs
+  // outcomes from the latter.
+  [[nodiscard]] std::optional<OfferRange<LoopEntryOffer>> find_block_transfer() const;
 
   // A loop has returned on some ranks, while others have lost contact in its final barrier.
   [[nodiscard]] bool has_late_rank() const {
@@ -79,8 +93,7 @@ OfferRange<Offer> make_range(const Offer& offer, int rank) {
 }
 
 // Collective, in a detail::ExchangeScope. Throws Error if the call fails. If some ranks enter a loop and others restore
-// a mark, the caller throws make_rewind_error(). Ranks in `loop_ends` are still inside recover(), so the others repeat
-// the exchange.
+// a mark, the caller throws make_rewind_error(). See also PositionSummary::has_rank_at_end().
 PositionSummary exchange_positions(Communicator& communicator, PositionSummary offer);
 
 // A transient failure. The ranks in the loop return it to their program, which recovers and restores the mark too.

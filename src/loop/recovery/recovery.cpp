@@ -2,19 +2,21 @@
 
 #include <fmt/core.h>
 
+#include <array>
+#include <optional>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
 #include "context/loop_state.hpp"
 #include "loop/exception_status.hpp"
+#include "loop/recovery/attempt_counter.hpp"
 #include "loop/recovery/attempts.hpp"
+#include "loop/recovery/block_end.hpp"
 #include "loop/recovery/result_log.hpp"
 
 namespace rankscan {
 namespace {
-
-// A stage whose subgroups end further apart than the timeout fails in every attempt.
-constexpr int kMaxRepetitionCount = 10;
 
 bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
   const loop::ResultLog& log = loop::get_result_log(communicator);
@@ -25,10 +27,9 @@ bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
   return false;
 }
 
-// An exception causes one if it destroys a deferred request on some ranks only.
-bool is_commit_mismatch(const Status& status) {
-  return status.code() == StatusCode::kMismatch && status.cause() == FailureCause::kDeferredWait;
-}
+// An exception causes one if it destroys a deferred request, or one of an open call group, on some ranks only. That of
+// a subgroup keeps its cause when a rank passes it to this communicator.
+bool is_commit_mismatch(const Status& status) { return status.cause() == FailureCause::kDeferredWait; }
 
 Status recover_repeatedly(Communicator& communicator) {
   Status status;
@@ -42,40 +43,99 @@ Status recover_repeatedly(Communicator& communicator) {
 Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch, const Status& local_error) {
   if (!recover_repeatedly(communicator).ok()) return mismatch;
   const detail::ExchangeScope scope(detail::get_loop_state(communicator).position);
-  const Status status = local_error.ok() ? communicator.barrier() : communicator.fail_call(local_error);
+  const bool is_cause = !local_error.ok() && !is_commit_mismatch(local_error);
+  const Status status = is_cause ? communicator.refuse_call(local_error) : communicator.barrier();
   return status.ok() ? mismatch : status;
 }
+
+// One call of run_with_recovery.
+class Block {
+ public:
+  Block(Communicator& communicator, const std::function<void()>& attempt)
+      : communicator_(communicator),
+        state_(detail::get_loop_state(communicator)),
+        attempt_(attempt),
+        is_first_in_epoch_(!state_.position.has_started_call()) {}
+
+  // An attempt that has returned is repeated only if another rank repeats its own.
+  void run_attempt() {
+    while (true) {
+      if (!return_epoch_) call_attempt();
+      const bool may_repeat = has_made_call_ && return_epoch_ && *return_epoch_ != communicator_.get_recovery_count();
+      if (loop::agree_on_block_end(communicator_, may_repeat)) return;
+      return_epoch_.reset();
+    }
+  }
+
+  // Throws std::runtime_error after too many failures without progress.
+  void prepare_retry(const Status& failure) {
+    if (is_first_in_epoch_) state_.position.record_block_retry();
+    const std::uint64_t restart_count = state_.position.get_restart_count();
+    const bool has_restart = std::exchange(restart_count_, restart_count) != restart_count;
+    if (failure_points_.insert(get_failure_point()).second || has_restart) counter_.record_progress();
+    counter_.record_hosts(state_.host_set_id);
+    if (counter_.record_failure()) return;
+    throw std::runtime_error(fmt::format(
+        "{} consecutive attempts failed at the same position; set marks more often, or raise --timeout; the "
+        "last failure: {}",
+        counter_.get_count(), failure.message()));
+  }
+
+ private:
+  using FailurePoint = std::array<std::uint64_t, 3>;
+
+  void call_attempt() {
+    detail::PositionTracker& position = state_.position;
+    const auto get_latest_call = [&] {
+      return std::pair(communicator_.get_recovery_count(), position.get_started_sequence());
+    };
+    const auto previous_call = get_latest_call();
+    first_call_count_ = position.get_call_count();
+    first_loop_count_ = position.get_position().loop_count;
+    position.record_attempt_start();
+    attempt_();
+    has_made_call_ = get_latest_call() != previous_call;
+    // The attempt has ignored a failure, which the next call returns again.
+    if (!has_made_call_ || !position.has_failed_call()) return_epoch_ = communicator_.get_recovery_count();
+  }
+
+  // Without marks, an attempt may repeat the calls of earlier ones, so only its own count.
+  [[nodiscard]] FailurePoint get_failure_point() const {
+    const detail::PositionTracker& position = state_.position;
+    const std::uint64_t loop_count = position.get_position().loop_count;
+    if (position.get_state_size()) return {position.get_state_hash(), loop_count, position.get_call_count()};
+    return {0, loop_count - first_loop_count_,
+            position.get_call_count() - (loop_count == first_loop_count_ ? first_call_count_ : 0)};
+  }
+
+  Communicator& communicator_;
+  detail::LoopState& state_;
+  const std::function<void()>& attempt_;
+  bool is_first_in_epoch_;
+  bool has_made_call_ = false;                 // In the latest attempt that has returned.
+  std::optional<std::uint64_t> return_epoch_;  // The recovery count at that return, unless it must be repeated.
+  std::uint64_t first_call_count_ = 0;         // At the start of the latest attempt, like the next count.
+  std::uint64_t first_loop_count_ = 0;
+  std::uint64_t restart_count_ = 0;        // At the latest failure.
+  std::set<FailurePoint> failure_points_;  // An attempt that fails at a new one has made progress.
+  loop::AttemptCounter counter_;
+};
 
 }  // namespace
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<bool(const Status&)>& on_failure) {
-  detail::PositionTracker& position = detail::get_loop_state(communicator).position;
+  Block block(communicator, attempt);
   const auto handle_failure = [&](const Status& failure) {
     if (on_failure && !on_failure(failure)) return false;
-    if (position.count_repeated_failures() < kMaxRepetitionCount || failure.cause() == FailureCause::kRecoveryRequested)
-      return true;
-    throw std::runtime_error(
-        fmt::format("{} consecutive attempts failed at the same position after their mark; set marks more often, or "
-                    "raise --timeout; the last failure: {}",
-                    kMaxRepetitionCount, failure.message()));
-  };
-  const auto get_latest_call = [&] {
-    return std::pair(communicator.get_recovery_count(), position.get_started_sequence());
-  };
-  const auto run_attempt = [&] {
-    const auto previous_call = get_latest_call();
-    try {
-      attempt();
-    } catch (const RecoveryRequest&) {
-      if (get_latest_call() != previous_call) position.record_recovery_request();
-      throw;
-    }
+    block.prepare_retry(failure);
+    return true;
   };
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-  Status status = loop::run_attempts(communicator, run_attempt, handle_failure,
-                                     std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
-  if (status.ok()) position.record_block_end();
+  Status status = loop::run_attempts(
+      communicator, [&] { block.run_attempt(); }, handle_failure,
+      std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  detail::get_loop_state(communicator).position.record_block_end();
   return status;
 }
 
@@ -109,7 +169,8 @@ Status loop::run_attempts(Communicator& communicator, const std::function<void()
         status = std::exchange(local_error, {});
     }
     if (is_commit_mismatch(status)) status = find_cause_of_mismatch(communicator, status, local_error);
-    if (loop::resolve_recovery_request(local_error).is_transient()) local_error = {};
+    // The next attempt meets a mismatch again, unless an exception has caused it.
+    if (loop::resolve_recovery_request(local_error).is_transient() || is_commit_mismatch(local_error)) local_error = {};
     status = loop::resolve_recovery_request(status);
     bool must_recover = status.is_transient();
     if (must_recover && on_failure) {

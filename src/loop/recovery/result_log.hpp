@@ -64,6 +64,18 @@ class ResultLog {
   // meant for a later loop, so a further call with `key` is ambiguous.
   void record_late_join(std::uint64_t key) { late_join_keys_.insert(key); }
 
+  // The successful calls of run_with_recovery. A rank adopts the greatest count at each mark and loop that all agree
+  // on.
+  [[nodiscard]] std::uint64_t get_finished_block_count() const { return finished_block_count_; }
+  void set_finished_block_count(std::uint64_t count) { finished_block_count_ = count; }
+
+  // The other ranks tell whether the program of this rank's previous process may have seen their latest loop finish.
+  void record_visible_end(bool is_visible) { has_visible_end_ |= is_visible; }
+  // This process has entered a loop with all other ranks.
+  void record_entry() { has_entered_loop_ = true; }
+  // True if this is a new process, whose program may have passed all loops that the other ranks know.
+  [[nodiscard]] bool may_be_ahead() const { return has_visible_end_ && !has_entered_loop_; }
+
   // Returns the index of the loop that the program has called, which is get_end_index() unless that loop has ended on
   // other ranks. Throws std::runtime_error if `key` selects no single loop.
   [[nodiscard]] std::uint64_t select_loop(std::uint64_t key) const;
@@ -90,6 +102,9 @@ class ResultLog {
   std::size_t total_bytes_ = 0;
   std::size_t max_outcome_bytes_ = 0;
   std::optional<std::uint64_t> running_key_;  // Of get_end_index(), if the last outcome is a received one.
+  std::uint64_t finished_block_count_ = 0;
+  bool has_visible_end_ = false;
+  bool has_entered_loop_ = false;
   std::set<std::uint64_t> late_join_keys_;
   std::set<std::uint64_t> delivered_keys_;
   std::set<std::uint64_t> completed_keys_;

@@ -143,6 +143,10 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
         {StatusCode::kInvalidArgument, fmt::format("rank {} is not a member of the communicator", job_rank)});
     return;
   }
+  if (communicator_id != 0 && !job_ranks.empty() && job_ranks != communicator->get_job_ranks()) {
+    communicator->record_termination(
+        {describe_order_conflict(fmt::format("rank {} of the job", job_rank), "another member"), EXIT_FAILURE});
+  }
   context_.failed_subgroup_ranks.erase(job_rank);
   communicator->on_attach(now, job_rank, request_id);
 }

@@ -39,6 +39,17 @@ std::optional<TerminationReason> compare_programs(const ResponseList& responses)
   return conflict;
 }
 
+std::optional<TerminationReason> compare_member_orders(const ResponseList& responses) {
+  const HostResponse* first = nullptr;
+  for (const HostResponse* response : responses) {
+    if (!response->state.offer) continue;
+    if (first == nullptr) first = response;
+    if (first->state.offer.value().member_hash != response->state.offer->member_hash)
+      return TerminationReason{describe_order_conflict(format_host(*first), format_host(*response)), EXIT_FAILURE};
+  }
+  return std::nullopt;
+}
+
 std::string describe_missing_hosts(const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   std::vector<std::string> parts;
   if (!silent_host_ids.empty()) parts.push_back(format_index_list("host", silent_host_ids));
@@ -67,9 +78,14 @@ std::string describe_program_conflict(const std::string& first_program, const st
       first_owner, format_program(first_program), second_owner, format_program(second_program));
 }
 
+std::string describe_order_conflict(const std::string& first_owner, const std::string& second_owner) {
+  return fmt::format("{} and {} list the ranks of the subgroup in different orders", first_owner, second_owner);
+}
+
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   bool has_changed = merge_termination(summary.termination, compare_settings(responses));
   has_changed |= merge_termination(summary.termination, compare_programs(responses));
+  has_changed |= merge_termination(summary.termination, compare_member_orders(responses));
   bool are_all_finished = silent_host_ids.empty();
   summary.is_waiting = false;
   for (const HostResponse* response : responses) {

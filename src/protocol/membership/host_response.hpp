@@ -23,12 +23,14 @@ struct HostOffer {
   std::string program;             // For the job's communicator: that of all the host's ranks. See job::name_program.
   // For a sub-communicator: that of the newest overlay that all its voters are known to have adopted, or 0.
   std::uint32_t overlay_count = 0;
+  std::uint64_t member_hash = 0;  // For a sub-communicator: of its job ranks, in order.
 
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
-                                   self.receive_buffer_bytes),
-                          std::tuple(pack_flags(self.has_mapping_limit, self.has_new_process),
-                                     OmittedIfDefault(self.program), OmittedIfDefault(self.overlay_count)));
+    return std::tuple_cat(
+        std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
+                 self.receive_buffer_bytes),
+        std::tuple(pack_flags(self.has_mapping_limit, self.has_new_process), OmittedIfDefault(self.program),
+                   OmittedIfDefault(self.overlay_count), OmittedIfDefault(self.member_hash)));
   }
 };
 
@@ -128,8 +130,11 @@ struct ResponseSummary {
 std::string describe_program_conflict(const std::string& first_program, const std::string& first_owner,
                                       const std::string& second_program, const std::string& second_owner);
 
-// Unequal settings or programs terminate the communicator. Returns true if `termination`, `declared_outcome` or
-// `is_released` changed.
+// Explains why the ranks of two owners cannot share a sub-communicator.
+std::string describe_order_conflict(const std::string& first_owner, const std::string& second_owner);
+
+// Unequal settings, programs or orders of members terminate the communicator. Returns true if `termination`,
+// `declared_outcome` or `is_released` changed.
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids);
 
 // Whether every host of `responses` has a result, and no other host with ranks is silent.

@@ -1,6 +1,7 @@
 #include "protocol/membership/hosted_communicator.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include "base/assert.hpp"
 #include "base/duration.hpp"
@@ -288,7 +289,10 @@ HostOffer HostedCommunicator::make_offer() {
   for (const auto& [job_rank, member] : members_) ranks.push_back(member.rank);
   std::ranges::sort(ranks);
   HostOffer offer = driver_->make_offer(ranks);
-  if (!is_job_communicator()) return offer;
+  if (!is_job_communicator()) {
+    offer.member_hash = XXH3_64bits(job_ranks_.data(), std::span(job_ranks_).size_bytes());
+    return offer;
+  }
   offer.has_new_process = std::ranges::any_of(members_, [](const auto& entry) { return entry.second.is_new; });
   offer.program = context_.programs[ranks.front()];
   for (const int rank : ranks) {

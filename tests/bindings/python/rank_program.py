@@ -293,6 +293,7 @@ def check_field_view_of_request(world):
     world.barrier()
     world.recover()
     assert (books["position"] == 1).all()
+    world.restore_mark()
 
     for read_output in (lambda: world.all_reduce(books.view("i8"), rankscan.SUM),
                         lambda: world.broadcast(books, root=0), lambda: world.broadcast(prices, root=0)):
@@ -822,6 +823,7 @@ def check_restart(world):
             world.exclusive_scan(make_input(world.rank), COMPOSE)
         assert raised.value.failed_ranks == (1,) and raised.value.is_transient
         world.recover()
+    world.restore_mark()
     assert np.array_equal(world.exclusive_scan(make_input(world.rank), COMPOSE), fold_inputs(world.rank))
 
 
@@ -848,8 +850,17 @@ def check_marks(world):
     with pytest.raises(rankscan.MismatchError, match="the state of mark"):
         world.barrier()
     world.recover()
-    with pytest.raises(rankscan.InvalidArgumentError, match="has 0 bytes"):
+    with pytest.raises(rankscan.InvalidArgumentError, match="has the type bytes"):
         world.restore_mark()
+
+
+def check_type_of_mark(world):
+    state = np.zeros(2, np.int64)
+    world.restore_mark(state)
+    world.set_mark((1, 3000))
+    for other_state in (np.int64(1), np.uint64(3000)), state.reshape(2, 1):
+        with pytest.raises(rankscan.InvalidArgumentError, match=r"that of restore_mark\(\) had <i8\[2\]"):
+            world.set_mark(other_state)
 
 
 if __name__ == "__main__":

@@ -42,7 +42,7 @@ def run_rank_program(name, launch_options="", **options):
     ("collectives", ""), ("collectives", "--virtual-nodes 2"), ("builtin_operators", ""), ("affine_operator", ""),
     ("deferred_commit", "--virtual-nodes 3"), ("split", ""), ("invalid_arguments", ""), ("operator_failures", ""),
     ("interrupt", ""), ("restart", "--max-restarts 1"), ("marks", "--max-restarts 1"),
-    ("mismatched_arrays", ""),
+    ("mismatched_arrays", ""), ("type_of_mark", ""),
     ("mismatched_arrays", "--virtual-nodes 3"), ("lossy_arguments", ""), ("forked_child", ""),
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
     ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),

@@ -33,7 +33,10 @@ void record_rounded_sums(Communicator& communicator) {
   std::mt19937 random(communicator.rank());
   std::vector<std::string> first_results;
   for (int repetition = 0; repetition < 20; ++repetition) {
-    if (repetition == 10) communicator.recover().throw_if_failed();
+    if (repetition == 10) {
+      communicator.recover().throw_if_failed();
+      restore_mark(communicator);
+    }
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 500));
     std::array<std::vector<double>, 3> outputs{input, input, input};
     communicator.all_reduce(input, outputs[0], sum).throw_if_failed();

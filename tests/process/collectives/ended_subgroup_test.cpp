@@ -24,8 +24,31 @@ TEST(EndedSubgroup, EveryRecoveryFailsWithoutWaitingForTheRecoverTimeout) {
       }
       world.barrier().throw_if_failed();
       world.recover().throw_if_failed();
+      restore_mark(world);
     }
   });
+}
+
+TEST(SubgroupMembers, DisjointSubgroupsMayHaveOneTag) {
+  run_on_ranks("-n 4 --virtual-nodes 2 --timeout 30s --recover-timeout 30s", [](Communicator& world) {
+    const int color = world.rank() % 2;
+    Communicator subgroup = world.create_subgroup(std::array{color, color + 2}, 7);
+    std::array total{1 << world.rank()};
+    subgroup.all_reduce(total, total, make_sum_operator<int>()).throw_if_failed();
+    EXPECT_EQ(total[0], 0b101 << color);
+    world.barrier().throw_if_failed();
+  });
+}
+
+TEST(SubgroupMembers, DifferentOrdersAreRefused) {
+  for (const std::string layout : {"", " --virtual-nodes 2"}) {
+    run_on_ranks("-n 2 --timeout 30s --recover-timeout 30s" + layout, [](Communicator& world) {
+      const std::array ranks{world.rank(), 1 - world.rank()};
+      const Status status = catch_error([&] { static_cast<void>(world.create_subgroup(ranks, 7)); });
+      EXPECT_THAT(status.message(), testing::HasSubstr("different orders"));
+      world.barrier().throw_if_failed();
+    });
+  }
 }
 
 TEST(EndedSubgroup, ASubgroupSplitsAfterTheOtherRanksHaveClosedTheJob) {

@@ -139,6 +139,8 @@ TEST_P(Errors, FailCallOnOneRankFailsAllRanks) {
   run_job([](Communicator& communicator) {
     for (const auto& [given, expected] : {std::pair{StatusCode::kResourceExhausted, StatusCode::kResourceExhausted},
                                           std::pair{StatusCode::kTimeout, StatusCode::kInvalidArgument}}) {
+      communicator.recover().throw_if_failed();
+      restore_mark(communicator);  // After other calls, fail_call() would leave an unknown position.
       const Status status = communicator.rank() == 3 ? communicator.fail_call({given, "disk is full"})
                                                      : run_checked_call(communicator, {});
       check_failure(communicator, status, expected, {"rank 3", "disk is full"});

@@ -86,6 +86,7 @@ TEST(ExtendedTimeout, OutlastsAPauseAlsoAfterARecovery) {
       const Status status = communicator.barrier();
       EXPECT_TRUE(status.ok()) << status.message();
       communicator.recover().throw_if_failed();
+      restore_mark(communicator);
     }
   });
 }

@@ -1,6 +1,4 @@
 // Programs whose ranks reach different steps after equally many successful calls. No call may combine those steps.
-#include <gtest/gtest-spi.h>
-
 #include <array>
 #include <limits>
 
@@ -78,14 +76,51 @@ TEST_F(EqualCallCounts, ARecoveryRequestAfterACallOfItsAttemptIsRefused) {
 // Rank 1 repeats day 0, while the others recover inside the loop of day 1.
 TEST_F(EqualCallCounts, ARankThatRepeatsALoopDoesNotJoinTheNextOne) {
   run_on_ranks(kLaunch, [&](Communicator& job) {
-    Status status;
-    for (std::uint64_t day = 0; day < 2 && status.ok(); ++day) {
-      status = run_with_recovery(job, [&] {
+    DepositLoop{}.run_and_check(job);
+    if (job.rank() == 1) job.recover().throw_if_failed();
+    const Status status = catch_error([&] { DepositLoop{.deposit = job.rank() == 1 ? 1U : 2U}.run_and_check(job); });
+    EXPECT_THAT(status.message(), HasSubstr("give each loop its own output.identity"));
+  });
+}
+
+TEST_F(EqualCallCounts, ARecoveryRequestAfterALoopMakesAllRanksRepeatItsDay) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    for (std::uint64_t day = 0; day < 2; ++day) {
+      run_with_recovery(job, [&] {
         DepositLoop{.deposit = day + 1}.run_and_check(job);
         if (job.rank() == 1 && job.get_recovery_count() == 0) throw RecoveryRequest("injected");
-      });
+      }).throw_if_failed();
     }
-    EXPECT_THAT(status.message(), HasSubstr("give each loop its own output.identity"));
+  });
+}
+
+// The other members leave the subgroup at step 1, and rank 0 repeats step 0.
+TEST_F(EqualCallCounts, ARecoveryRequestAfterTheFailureOfASubgroupIsRefused) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    job.barrier().throw_if_failed();
+    std::int64_t step = 0;
+    const Status status = run_with_recovery(job, [&] {
+      Communicator group = job.create_subgroup(std::array{0, 1, 2}, job.get_recovery_count());
+      for (; step < 2; ++step) {
+        const Status sum_status = sum_steps(group, step);
+        if (!sum_status.is_transient()) sum_status.throw_if_failed();
+        if (!sum_status.ok() || (job.rank() == 0 && job.get_recovery_count() == 0)) throw RecoveryRequest("injected");
+      }
+    });
+    EXPECT_THAT(status.message(), HasSubstr("an unknown position after calls of subgroups"));
+  });
+}
+
+// Rank 0 has started step 1, but repeats step 0 without having seen that call fail.
+TEST_F(EqualCallCounts, AFailureThatTheProgramHasNotGotIsNoPosition) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    sum_steps(job, 0).throw_if_failed();
+    Request request = job.start({.argument_error = "injected"});
+    if (job.rank() != 0) {
+      EXPECT_FALSE(request.wait().ok());
+    }
+    job.recover().throw_if_failed();
+    expect_mismatch(sum_steps(job, job.rank() == 0 ? 0 : 1), "an unknown position");
   });
 }
 
@@ -159,7 +194,7 @@ TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAfterATran
         EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
         job.recover().throw_if_failed();
       }
-      expect_mismatch(sum_steps(job, job.rank() == 1 ? 0 : 1), "has not repeated with the same input");
+      expect_mismatch(sum_steps(job, job.rank() == 1 ? 0 : 1), "[the start + 0 successful calls + recover()]");
     });
   }
 }
@@ -185,20 +220,26 @@ TEST_F(EqualCallCounts, NewProcessesDoNotTakeAFinishedRunWithoutAnIdentityForThe
   });
 }
 
-using KnownIssueEqualCallCounts = EqualCallCounts;
-
-// The library gets the same calls and inputs as from a program that repeats its only scan after a restart.
-TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndMakeAnEqualOne) {
-  const Records records = run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+// The library gets the same calls and inputs as from a program that repeats its only scan without restore_mark().
+TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndMakeAnEqualOne) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
     kill_once(job, 1);
     if (job.get_recovery_count() == 0) {
       EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
       job.recover().throw_if_failed();
     }
-    print_record(sum_steps(job, 0).ok() ? "accepted" : "refused");
+    expect_mismatch(sum_steps(job, 0), "restore_mark()");
   });
-  if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "refused"), "accepted");
+}
+
+// Likewise, if run_with_recovery recovers from the failure of a call that precedes it.
+TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndBeginABlock) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    kill_once(job, 1);
+    Status status = sum_steps(job, 0);
+    if (status.is_transient()) status = run_with_recovery(job, [&] { sum_steps(job, 1).throw_if_failed(); });
+    expect_mismatch(status, "restore_mark()");
+  });
 }
 
 }  // namespace

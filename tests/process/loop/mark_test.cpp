@@ -215,6 +215,23 @@ TEST_F(Marks, SetMarkNeedsRestoreMarkAndItsSize) {
   });
 }
 
+TEST_F(Marks, TheTypeOfTheStateIsCompared) {
+  run_on_ranks("-n 2 --timeout 30s", [&](Communicator& job) {
+    std::int64_t integer = 0;
+    double number = 0;
+    EXPECT_THAT(
+        catch_error([&] { job.rank() == 0 ? restore_mark(job, integer) : restore_mark(job, number); }).message(),
+        HasSubstr("has different types on ranks 0 and 1"));
+    job.recover().throw_if_failed();
+    restore_mark(job, integer);
+    EXPECT_THAT(catch_error([&] { set_mark(job, number); }).message(),
+                HasSubstr("has the type double, but that of restore_mark() had long"));
+    job.recover().throw_if_failed();
+    EXPECT_THAT(catch_error([&] { restore_mark(job, number); }).message(),
+                HasSubstr("but had long in an earlier call"));
+  });
+}
+
 TEST_F(Marks, RanksAtOnePositionRetryTheirCallWithoutMarks) {
   run_on_ranks(kLaunch, [&](Communicator& job) {
     bool must_request_recovery = job.rank() == 1;
@@ -229,9 +246,9 @@ TEST_F(Marks, RanksAtOnePositionRetryTheirCallWithoutMarks) {
   });
 }
 
-// Rank 1 repeats step 2, and the others repeat step 3. All have made three successful calls.
+// Rank 1 repeats step 2, which the others have finished.
 TEST_F(Marks, ARecoveryRequestAfterTheCallOfAStepIsRefused) {
-  expect_refusal(kLaunch, StatusCode::kMismatch, HasSubstr("2 completed run_with_recovery"), [&](Communicator& job) {
+  expect_refusal(kLaunch, StatusCode::kMismatch, HasSubstr("an unknown position"), [&](Communicator& job) {
     for (std::uint64_t step = 0; step < kStepCount; ++step) {
       run_with_recovery(job, [&] {
         scan_step(job, step);

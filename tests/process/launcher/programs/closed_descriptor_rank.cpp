@@ -33,6 +33,7 @@ int main() {
     if (!is_usable(world)) return EXIT_FAILURE;
     close_standard_descriptors();
     world.recover().throw_if_failed();
+    rankscan::restore_mark(world);
     return is_usable(world) ? EXIT_SUCCESS : EXIT_FAILURE;
   } catch (const std::exception&) {
     return EXIT_FAILURE;
