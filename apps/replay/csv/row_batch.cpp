@@ -22,6 +22,7 @@ void RowBatch::clear_rows() noexcept {
   for (TextColumn& column : kept_columns) {
     column.clear();
   }
+  omitted_keys.clear();
   amendments.clear();
   position_payments.clear();
 }

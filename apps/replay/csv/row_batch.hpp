@@ -96,6 +96,8 @@ struct RowBatch {
 
   std::vector<TextColumn> kept_columns;  // As in Schema::get_kept_names(), each with one element for each row.
 
+  TextColumn omitted_keys;  // Those that the rows of omitted books define, if a correction can move a trade.
+
   // By ascending row.
   std::vector<Amendment> amendments;
   std::vector<PositionPayment> position_payments;

@@ -216,6 +216,7 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   RowMeaning meaning;
   codes_.read_meaning(fields_, meaning);
+  if (meaning.is_omitted) add_omitted_key(meaning.action, batch);
   if (meaning.action == RowAction::kSkip) {
     return false;
   }
@@ -269,6 +270,16 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     batch.kept_columns[index].push_back(column == kNoColumn ? "" : fields_[column]);
   }
   return true;
+}
+
+// A correction defines a key if it has one of its own.
+void RowConverter::add_omitted_key(RowAction action, RowBatch& batch) try {
+  const std::string_view key = keys_.read_key(fields_, Role::kKey);
+  const bool is_trade = action == RowAction::kSkip;
+  const std::string_view reference = is_trade ? "" : references_.read_key(fields_, Role::kReference);
+  if (is_trade || (!reference.empty() && reference != key)) batch.omitted_keys.push_back(key);
+} catch (const InputError&) {
+  return;  // An omitted row may have any values, and no valid reference names such a key.
 }
 
 // Empty if the file has no such column, or the value is null.

@@ -36,6 +36,7 @@ class RowConverter {
   // Both return false if the row is skipped.
   [[nodiscard]] bool convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
+  void add_omitted_key(RowAction action, RowBatch& batch);
   [[nodiscard]] std::string_view get_value(Role role) const;
   void read_time(EventTime& time);
   [[nodiscard]] EventTime read_other_time(const TimeFields& fields);

@@ -124,10 +124,8 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Sh
         stages.write_shuffle(stage, {{partition_count, 1}, byte_count / partition_count}, retention,
                              [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });
     histories.emplace(std::move(shuffle));
-    for (const BlockResult& block : summaries) {
-      error.add_error(block.join_summary.error);
-      result.join_counts.add_counts(block.join_summary.counts);
-    }
+    for (const BlockResult& block : summaries) result.join_summary.add_summary(block.join_summary);
+    error.add_error(result.join_summary.error);
     for (; end_block < summaries.size() && !summaries[end_block].has_error; ++end_block) {
       result.first_event_indices.push_back(result.fingerprinter.get_event_count());
       result.fingerprinter.append_range(summaries[end_block].fingerprinter);

@@ -23,7 +23,7 @@ struct CheckedEvents {
   std::vector<std::uint64_t> first_event_indices;  // By block.
   Fingerprinter fingerprinter;
   InputHistory history;
-  JoinCounts join_counts;  // Of the joins that have opened the blocks.
+  JoinSummary join_summary;  // Of the joins that have opened the blocks.
 };
 
 // Collective. It reports an error unless `error` has an earlier one. With any error, the result is incomplete.

@@ -1,5 +1,7 @@
 #include "replay/ingest/join_stages.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <span>
@@ -257,6 +259,27 @@ JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candida
              result);
   }
   return result;
+}
+
+EarliestError check_omitted_corrections(ParsedInput& input, std::vector<OmittedCorrection> corrections) {
+  if (corrections.empty()) return {};
+  std::ranges::sort(corrections, {}, &OmittedCorrection::row_index);
+  KeyIndices key_indices;
+  for (const OmittedCorrection& correction : corrections) {
+    key_indices.emplace(correction.referenced_key, static_cast<std::uint32_t>(key_indices.size()));
+  }
+  const std::vector<bool> is_found = input.find_omitted_keys(key_indices);
+  EarliestError error;
+  for (const OmittedCorrection& correction : corrections) {
+    if (is_found[key_indices.at(correction.referenced_key)]) continue;
+    error.report_error(correction.row_index, [&] {
+      return fmt::format(
+          "{}: the correction refers to the key {}, but no trade of the input has it, so it may move a trade of an "
+          "earlier night out of a book that the filters select. Correct such a trade by a reversal and a new trade",
+          input.get_layout().describe_row(correction.source), quote_key(correction.referenced_key));
+    });
+  }
+  return error;
 }
 
 // The two files of a boundary may be on different hosts, so their blocks pass through a shuffle.

@@ -26,4 +26,8 @@ struct JoinedRows {
 // Collective. Compares consecutive files that have rows without keys.
 [[nodiscard]] EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input);
 
+// Collective. Reports the first of `corrections` whose trade is in no omitted book either. That trade is of an earlier
+// night, and may be in a book that the filters select.
+[[nodiscard]] EarliestError check_omitted_corrections(ParsedInput& input, std::vector<OmittedCorrection> corrections);
+
 }  // namespace rankscan::replay

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replay/ingest/part_parser.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -178,6 +180,7 @@ std::string ParsedInput::add_file(std::size_t file_index, const FileProgress& pr
   std::string error = progress.error;
   if (error.empty() && !planned.stored) error = finish_file(path, summaries_[part_ids.back()].file);
 
+  if (!planned.stored) text_part_ids_.insert(text_part_ids_.end(), part_ids.begin(), part_ids.end());
   std::vector<BlockSource> sources;
   for (const std::size_t part_id : part_ids) {
     for (std::size_t number = 0; number < summaries_[part_id].blocks.size(); ++number)
@@ -250,6 +253,39 @@ RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& con
   get_copy_comparison().start_hashing();
   const auto [part_id, number] = block_sources_[block_index];
   return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context, passes);
+}
+
+std::vector<bool> ParsedInput::find_omitted_keys(const KeyIndices& key_indices) {
+  const auto get_file = [this](std::size_t task) -> const InputFile& {
+    return plan_.files[spool_.get_part(text_part_ids_[task]).file_index].input;
+  };
+  Stage stage{"find omitted trades", {}, [&](std::size_t task) {
+                return is_file_available(get_file(task), stages_.has_one_host()) ? TaskLocality::kAvailable
+                                                                                 : TaskLocality::kUnavailable;
+              }};
+  for (std::size_t task = 0; task < text_part_ids_.size(); ++task) {
+    stage.tasks.push_back({get_file(task).path, spool_.estimate_row_count(text_part_ids_[task]) + 1});
+  }
+  const auto find_keys = [&](const TaskContext& context) {
+    const Part& part = spool_.get_part(text_part_ids_[context.task_index]);
+    std::vector<std::uint32_t> indices;
+    const auto add_keys = [&](RowBatch& batch, std::span<const SourceRow> /*source_rows*/) {
+      check_stop_request(context);
+      for (std::size_t index = 0; index < batch.omitted_keys.size(); ++index) {
+        const auto entry = key_indices.find(batch.omitted_keys[index]);
+        if (entry != key_indices.end()) indices.push_back(entry->second);
+      }
+    };
+    static_cast<void>(
+        parse_part(plan_.files[part.file_index], part, input_.schema, {1, plan_.limits.chunk_bytes}, add_keys, {}));
+    static_cast<void>(spool_.verify_local_copy(part.file_index));
+    return indices;
+  };
+  std::vector<bool> is_found(key_indices.size());
+  for (const std::vector<std::uint32_t>& indices : stages_.run_stage(stage, find_keys)) {
+    for (const std::uint32_t index : indices) is_found.at(index) = true;
+  }
+  return is_found;
 }
 
 }  // namespace rankscan::replay

@@ -6,7 +6,9 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "replay/ingest/copy_comparison.hpp"
@@ -46,6 +48,8 @@ struct NameUse {
 };
 
 // It is not movable, because the tasks of its shuffles refer to it.
+using KeyIndices = std::unordered_map<std::string_view, std::uint32_t>;  // The indices count from 0.
+
 class ParsedInput {
  public:
   // Collective. Both arguments outlive the object. It completes the versions of `plan`.
@@ -73,6 +77,10 @@ class ParsedInput {
   [[nodiscard]] RowBlock open_block(std::size_t block_index, const TaskContext& context,
                                     BlockPasses passes = BlockPasses::kOne);
 
+  // Collective. Returns, by index, whether a row of an omitted book defines each key. It parses the files again,
+  // because no block has such rows.
+  [[nodiscard]] std::vector<bool> find_omitted_keys(const KeyIndices& key_indices);
+
  private:
   struct FileProgress;
   struct BlockSource {
@@ -95,6 +103,7 @@ class ParsedInput {
   std::vector<BlockSource> block_sources_;               // As layout_.blocks.
   std::vector<PartSummary> summaries_;                   // By part id, until the layout is complete.
   std::vector<std::vector<std::uint32_t>> part_blocks_;  // By part id and block number: the index in the layout.
+  std::vector<std::size_t> text_part_ids_;               // The parts of the layout's files that are not stored input.
   EarliestError error_;
   std::string column_summary_;                 // Of the latest file that has columns.
   std::optional<std::string> netted_account_;  // As in FileSummary, for all files.

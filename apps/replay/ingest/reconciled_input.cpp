@@ -37,7 +37,11 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
   error_.add_error(compare_file_boundaries(stages, parsed_));
   CheckedEvents events = check_histories(stages, blocks_, ShuffleRetention::kReplicated,
                                          parsed_.get_copy_comparison().make_tasks(), error_);
-  joined_.summary.counts.add_counts(events.join_counts);
+  joined_.summary.add_summary(events.join_summary);
+  // After a read error, the rest of the input may have the trade.
+  if (!parsed_.get_error().has_error()) {
+    error_.add_error(check_omitted_corrections(parsed_, std::move(joined_.summary.omitted_corrections)));
+  }
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);
     events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), ShuffleRetention::kRecomputed, {},

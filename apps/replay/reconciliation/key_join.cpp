@@ -262,7 +262,10 @@ class KeyJoin {
 
   void resolve_reference(Row&& row, KeyState& state) {
     const std::string key = row.amendment.referenced_key;
-    if (row.amendment.is_omitted && (!state.definition || state.is_reversed)) return;
+    if (row.amendment.is_omitted && (!state.definition || state.is_reversed)) {
+      summary_.omitted_corrections.push_back({key, row.index, row.source});
+      return;
+    }
     if (!state.definition && row.action == RowAction::kReverse) {
       book_reversal(row);
       state = {std::move(row), true};
@@ -476,6 +479,8 @@ void JoinSummary::add_summary(const JoinSummary& other) {
   trade_row_count += other.trade_row_count;
   has_unresolved_link |= other.has_unresolved_link;
   error.add_error(other.error);
+  omitted_corrections.insert(omitted_corrections.end(), other.omitted_corrections.begin(),
+                             other.omitted_corrections.end());
 }
 
 void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use) {

@@ -14,6 +14,7 @@
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/external_sorter.hpp"
@@ -82,16 +83,26 @@ struct JoinCounts {
   }
 };
 
+// A correction into an omitted book, whose trade is not among the rows that the filters select.
+struct OmittedCorrection {
+  std::string referenced_key;
+  std::uint64_t row_index = 0;
+  SourceRow source;
+
+  static auto get_fields(auto& self) { return std::tie(self.referenced_key, self.row_index, self.source); }
+};
+
 // What one partition of a sort has found.
 struct JoinSummary {
   JoinCounts counts;
   std::uint64_t trade_row_count = 0;
   bool has_unresolved_link = false;  // The links need another round.
   EarliestError error;
+  std::vector<OmittedCorrection> omitted_corrections;
 
   void add_summary(const JoinSummary& other);
   static auto get_fields(auto& self) {
-    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error);
+    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error, self.omitted_corrections);
   }
 };
 

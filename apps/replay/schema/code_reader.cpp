@@ -325,8 +325,8 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
     }
   }
   if (is_book_omitted) {
-    return total.action == RowAction::kCorrect ? RowMeaning{.action = RowAction::kCancel, .is_omitted = true}
-                                               : kSkipped;
+    if (total.action != RowAction::kBook && total.action != RowAction::kCorrect) return kSkipped;
+    return {.action = total.action == RowAction::kBook ? RowAction::kSkip : RowAction::kCancel, .is_omitted = true};
   }
   const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
   if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {

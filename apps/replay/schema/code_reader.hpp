@@ -17,8 +17,8 @@ namespace rankscan::replay {
 struct RowMeaning {
   std::optional<SideMeaning> side;
   RowAction action = RowAction::kBook;
-  // The row corrects a trade into a book that a filter omits. Its action is kCancel, and applies only if the trade was
-  // in another book, and so is in the input.
+  // The row is in a book that a filter omits, and books a trade, with the action kSkip, or corrects one. A correction
+  // has the action kCancel, which applies only if the trade was in another book.
   bool is_omitted = false;
 
   friend bool operator==(const RowMeaning&, const RowMeaning&) = default;

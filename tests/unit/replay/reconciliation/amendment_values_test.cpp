@@ -65,5 +65,18 @@ TEST(CorrectionValues, ARepeatedCorrectionDoesNotUndoALaterOne) {
   }
 }
 
+TEST(CorrectionValues, AFilterHidesNoCorrectionOfAnEarlierNightsTrade) {
+  Schema schema = make_amendment_schema();
+  schema.filters = {{"symbol", "A"}};
+  const std::string header = "id,ref,action,symbol,side,quantity,price\n";
+  const std::string selected = header + "1,,N,A,buy,1,5\n";
+  for (const char* const rows : {"7,,C,B,buy,2,5\n", "8,7,C,B,buy,2,5\n", "7,,C,B,buy,2,5\n7,,X,B,buy,2,5\n"}) {
+    expect_refusal({selected + rows}, "line 3: the correction refers to the key \"7\", but no trade", schema);
+    EXPECT_EQ(convert_events({header + "7,,N,B,buy,1,5\n1.23457E+11,,N,B,buy,1,5\n", selected + rows}, schema).size(),
+              1);
+  }
+  EXPECT_EQ(convert_events({selected + "7,,N,B,buy,1,5\n8,7,C,B,buy,2,5\n9,8,C,B,buy,3,5\n"}, schema).size(), 1);
+}
+
 }  // namespace
 }  // namespace rankscan::replay::test
