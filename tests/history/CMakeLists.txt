@@ -32,3 +32,16 @@ foreach(entry IN LISTS scenarios)
                    --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
   set_tests_properties(history.${scenario} PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
+
+# A sample of the night campaigns. Each run creates its inputs again, because they are those of one program.
+add_test(NAME history.night
+         COMMAND sh -c "rm -rf night && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
+                 ${CMAKE_CURRENT_SOURCE_DIR}/replay_campaign.py night --single-fault --seed 4 --jobs 8 --parallel 1
+                 --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(history.night PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
+if(RANKSCAN_ARROW_PYTHON)
+  add_test(NAME history.night-model
+           COMMAND ${RANKSCAN_ARROW_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/model_campaign.py night-model --jobs 12
+                   --parallel 2 --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+  set_tests_properties(history.night-model PROPERTIES LABELS history PROCESSORS 2)
+endif()

@@ -17,6 +17,8 @@ NIGHT_FAULTS = ("join join resize-all pause-series pause-series pause-series kil
 SERIES_DURATIONS_S = (0.2, 0.4, 0.5, 0.6, 0.8, 1.2)
 # These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
 FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
+# Each of these is allowed at any moment after the job's start, and has no duration, so no verdict depends on timing.
+SINGLE_FAULTS = ("destroy", "kill-leader", "destroy-silently", "kill-agent", "kill-rank")
 STATE_LOSING_FAULTS = ("replace", "old-disk")
 DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
 MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
@@ -79,11 +81,22 @@ class FaultDriver:
         if job.has_ended() or not all(launcher.is_running() for launcher in job.launchers.values()):
             return
         job.record_event(f"at {trigger}: {fault} {machine} {duration_s}")
+        self._inject_last_fault(fault, machine, duration_s)
+
+    def inject_single_fault(self, fault: str, stage: str) -> None:
+        """The only fault of a job. It follows the start of `stage`, or of a later one."""
+        job = self._job
+        wait_until(lambda: job.has_reached_stage(stage) or job.has_ended(), END_TIMEOUT_S)
+        machine = self._random.choice(job.machines)
+        job.record_event(f"{fault} {machine} in {job.stage}")
+        self._inject_last_fault(fault, machine, 0)
+
+    def _inject_last_fault(self, fault: str, machine: int, duration_s: float) -> None:
         if self._disturb_machine(fault, machine, duration_s):
             return
         self._end_launcher(fault, machine)
         if fault.startswith("destroy"):
-            job.erase_disk(machine)
+            self._job.erase_disk(machine)
 
     def _wait_for_voters(self) -> None:
         """Until a returned host has its vote again, the loss of another disk can be that of a majority."""

@@ -1,6 +1,7 @@
 """The inputs of the replay campaign, each with the result of a verified replay on one rank."""
 
 import collections
+import filecmp
 import hashlib
 import json
 import shutil
@@ -76,8 +77,8 @@ class ReplayInput:
         """Returns the violations in these machines' directories."""
         return []
 
-    def check_export(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
-        """Returns the violations in the directories of the machines that had ranks at the end, and still exist."""
+    def check_export(self, directories: list[Path], other_directories: list[Path]) -> list[str]:
+        """Returns the violations. `directories` have all files, and `other_directories` need only the marker."""
         return []
 
     def _hash_records(self, directories: list[Path]) -> str:
@@ -157,7 +158,7 @@ class NightInput(ReplayInput):
     """Compressed CSV files, each on two hosts. The job also verifies, exports and writes the closing books."""
 
     stages = ("start", "survey", "parse", "match", "summarize", "check order", "pack", "steps", "verify",
-              "export plan", "export", "closing")
+              "export plan", "export", "closing", "export marker", "export check")
     NAME = "night"
     FILE_COUNT = 24
     FILE_NAME = "part-{:05}.csv.zst"
@@ -203,18 +204,26 @@ class NightInput(ReplayInput):
         return [f"{path} is missing or wrong" for path in (directory / "closing.csv" for directory in directories)
                 if not path.exists() or path.read_bytes() != expected_books]
 
-    def check_export(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
-        markers = [directory / "export/_export.json" for directory in directories]
+    def check_export(self, directories: list[Path], other_directories: list[Path]) -> list[str]:
+        exports = [directory / "export" for directory in [*directories, *other_directories]]
+        markers = [export / "_export.json" for export in exports]
         if not all(marker.exists() for marker in markers) or len({marker.read_bytes() for marker in markers}) != 1:
             return ["the export's markers are missing or differ"]
         listed_files = {(file["name"], file["byte_count"]) for file in json.loads(markers[0].read_text())["files"]}
-        paths = [path for directory in directories for path in (directory / "export").glob("part-*")]
-        stored_files = {(path.name, path.stat().st_size) for path in paths}
-        if has_erased_disk:  # The export has one copy.
-            return [] if stored_files <= listed_files else ["the export has files that its marker does not list"]
+        paths = {path.name: path for directory in directories for path in (directory / "export").glob("part-*")}
+        stored_files = {(name, path.stat().st_size) for name, path in paths.items()}
         if stored_files != listed_files:
             return [f"the export's files differ from its marker: {sorted(stored_files ^ listed_files)[:3]}"]
-        return [] if self._sum_rows(paths) == self._export_rows else ["the exported rows are wrong or repeated"]
+        violations = [f"{path} is not a listed file" for export in exports for path in export.glob("part-*")
+                      if path.name not in paths or not filecmp.cmp(path, paths[path.name], shallow=False)]
+        has_all_rows = self._sum_rows(list(paths.values())) == self._export_rows
+        return violations + ([] if has_all_rows else ["the exported rows are wrong or repeated"])
+
+
+class SmallNightInput(NightInput):
+    NAME = "small-night"
+    FILE_COUNT = 8
+    ROWS_PER_FILE = 25_000
 
 
 class AmendedInput(NightInput):
@@ -245,7 +254,7 @@ class VenueInput(NightInput):
     """
 
     stages = ("start", "survey", "scan", "parse", "match", "summarize", "check order", "sample times", "send events",
-              "merge", "pack", "check", "sample", *NightInput.stages[-5:])
+              "merge", "pack", "check", "sample", *NightInput.stages[-7:])
     NAME = "venues"
     EVENT_COUNT = 360_000
     FILE_NAMES = [f"venue-{index}.{suffix}" for index, suffix in enumerate(["csv", "csv.gz", "parquet"] * 3)]

@@ -22,6 +22,7 @@ SHARED_NAMES = ("output", "export", "closing.csv")
 CRASH_PATTERN = re.compile(r"SIG(ABRT|SEGV|BUS|FPE|ILL)|[Aa]ssertion|terminate called")
 EXPECTED_STATUSES = (0, 143, -signal.SIGKILL, -signal.SIGTERM)  # SIGTERM can precede the launcher's handler.
 REPAIR_TIMEOUT_S = 100
+ERASED_NAME = "erased"  # In a machine's directory: its disk at the latest erasure, where the job cannot find it.
 
 
 def count_voters(status: dict[str, Any]) -> int:
@@ -57,7 +58,7 @@ class CampaignJob:
         self._is_shared = is_shared
         self._start_time = time.monotonic()
         self._key_options = ["--key-file", str(directory / "job.key")]
-        self._losses: dict[int, tuple[int, bool]] = {}  # By machine: the recovery count, and whether it was erased.
+        self._losses: dict[int, int] = {}  # By machine: the recovery count at its latest loss.
         self._erased_machines: set[int] = set()  # Those that have not started since.
         self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
@@ -111,18 +112,24 @@ class CampaignJob:
     def record_loss(self, machine: int) -> None:
         """Precedes the end of the machine's launcher, or its absence."""
         self._losses.pop(machine, None)  # The latest loss is the last entry.
-        self._losses[machine] = (self._count_recoveries(), False)
+        self._losses[machine] = self._count_recoveries()
 
     def kill_machine(self, machine: int) -> None:
         self.record_loss(machine)
         self.launchers[machine].kill()
 
     def erase_disk(self, machine: int) -> None:
-        self._losses[machine] = (self._losses[machine][0], True)
         self._erased_machines.add(machine)
-        (self.get_directory(machine) / "closing.csv").unlink(missing_ok=True)
-        for name in DISK_NAMES:
-            shutil.rmtree(self.get_directory(machine) / name, ignore_errors=True)
+        directory = self.get_directory(machine)
+        shutil.rmtree(directory / ERASED_NAME, ignore_errors=True)
+        (directory / ERASED_NAME).mkdir()
+        for name in ("closing.csv", *DISK_NAMES):
+            if (directory / name).exists():
+                (directory / name).rename(directory / ERASED_NAME / name)
+
+    def _get_final_directory(self, machine: int) -> Path:
+        """Returns where the machine's files are as its latest launcher has left them."""
+        return self.get_directory(machine) / (ERASED_NAME if machine in self._erased_machines else "")
 
     def get_exit_statuses(self) -> list[Optional[int]]:
         return [self.launchers[machine].wait_for_exit(0) for machine in self.machines]
@@ -186,7 +193,7 @@ class CampaignJob:
         directory = self._directory / "shared"
         error = self._input.check_records([directory / "output"])
         return [*self._input.check_local_records([directory / "output"], 1),
-                *self._input.check_export([directory], False), *([f"the shared records: {error}"] if error else [])]
+                *self._input.check_export([directory], []), *([f"the shared records: {error}"] if error else [])]
 
     def check_repair(self, generator: random.Random) -> list[str]:
         """Resumes the finished job after check_result has damaged it, and checks everything again."""
@@ -211,13 +218,13 @@ class CampaignJob:
         """Returns the violations. The output must survive the loss of one directory after the job's last call.
 
         That is the directory of a machine that was erased without any later recovery, or else one that this function
-        omits and then corrupts. A drained machine's disk is never used, nor that of a machine whose loss a recovery has
-        followed.
+        omits and then corrupts. Before that loss, all records must have had two copies, and the export all its files.
+        A drained machine's disk is never used, nor that of a machine whose loss a recovery has followed.
         """
         statuses = self.get_exit_statuses()
-        # A host that was cut off at the end may still wait for the outcome.
-        has_expected_statuses = 0 in statuses and set(statuses) <= {None, *EXPECTED_STATUSES}
-        violations = [] if has_expected_statuses else ["no status 0, or the status of a failure"]
+        violations = [] if 0 in statuses else ["no status 0"]
+        violations += [f"machine {machine} has " + ("not exited" if status is None else f"the status {status}")
+                       for machine, status in enumerate(statuses) if status not in EXPECTED_STATUSES]
         violations += self._find_crashes()
         if 0 not in statuses:
             return violations
@@ -227,34 +234,33 @@ class CampaignJob:
                        if result["digest"] != self._input.digest]
         if self._input.stages and not any(result["verified"] for result in results.values()):
             violations.append("no result is verified")
-        violations += self._input.check_closing_files([
-            self.get_directory(machine) for machine in self.machines
-            if statuses[machine] == 0 and machine not in self._erased_machines])
+        successful_machines = [machine for machine in self.machines if statuses[machine] == 0]
+        violations += self._input.check_closing_files(list(map(self._get_final_directory, successful_machines)))
         if self._is_shared:
             return violations + self._check_shared_directory()
         # A host that has lost its ranks prints the result of an earlier attempt.
         last_attempt = max((result["recovery_count"] for result in results.values()), default=0)
         results = {machine: result for machine, result in results.items()
-                   if result["recovery_count"] == last_attempt and machine not in self._erased_machines}
+                   if result["recovery_count"] == last_attempt}
         recovery_count = self._count_recoveries()
         # A machine that was lost without having ranks causes no recovery either.
         silent_count = max((result["host_count"] for result in results.values()), default=0) - len(results)
-        late_losses = dict([(machine, is_erased) for machine, (count, is_erased) in reversed(self._losses.items())
-                            if count == recovery_count and statuses[machine] != 143
-                            and machine not in results][:max(silent_count, 0)])
-        machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
-        violations += self._input.check_closing_files([self.get_directory(machine) for machine in machines])
-        violations += self._input.check_export([self.get_directory(machine) for machine in machines],
-                                               any(late_losses.values()))
-        directories = [self.get_directory(machine) / "output" for machine in machines]
-        selections = [directories]
-        if machines and not any(late_losses.values()):
-            violations += self._input.check_local_records(directories, 2)
-            omitted = generator.choice(directories)
-            self.record_event(f"omit {omitted.parent.name}")
-            corrupt_files(omitted, generator)
-            self._corrupted_directory = omitted
-            others = [directory for directory in directories if directory != omitted]
-            selections = [others, [omitted, *others]]
+        late_losses = [machine for machine, count in reversed(self._losses.items()) if count == recovery_count
+                       and statuses[machine] != 143 and machine not in results][:max(silent_count, 0)]
+        machines = sorted({*results, *late_losses})
+        final_directories = list(map(self._get_final_directory, machines))
+        violations += self._input.check_closing_files(final_directories)
+        violations += self._input.check_export(final_directories, [
+            self._get_final_directory(machine) for machine in successful_machines if machine not in machines])
+        directories = [directory / "output" for directory in final_directories]
+        if not directories:
+            return [*violations, "no machine has a result"]
+        violations += self._input.check_local_records(directories, 2)
+        omitted = generator.choice([path for path in directories if path.parent.name == ERASED_NAME] or directories)
+        self.record_event(f"omit {omitted.relative_to(self._directory)}")
+        corrupt_files(omitted, generator)
+        self._corrupted_directory = omitted
+        others = [directory for directory in directories if directory != omitted]
         return violations + [f"the records of {[path.parent.name for path in selection]} are wrong or missing: {error}"
-                             for selection in selections if (error := self._input.check_records(selection))]
+                             for selection in (others, [omitted, *others])
+                             if (error := self._input.check_records(selection))]
