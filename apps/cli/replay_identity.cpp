@@ -35,7 +35,7 @@ RunIdentity describe_files(const replay::ReplayConfig& config, const replay::Tra
   if (config.input_form == InputForm::kDeliveredFiles) return replay::describe_trade_input(files);
   const std::string input_id = source == nullptr ? std::string(protocol::kUnknownValue)
                                                  : std::to_string(get_input_id(source->get_reader().get_summary()));
-  return {{"fingerprint of --trades", input_id}};
+  return {{"fingerprint of --trades (which covers --seed and --books)", input_id}};
 }
 
 std::string describe_opening_books(const replay::InputConfig& input) {

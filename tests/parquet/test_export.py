@@ -241,7 +241,8 @@ class ExportTest(unittest.TestCase):
         path = self.directory / "export"
         self.assertIn("column wide has more than the 38 digits",
                       self.run_command("records", self.output, "--export", path, status=1))
-        self.assertEqual([file.name for file in path.rglob("*") if file.is_file()], ["id"])
+        self.assertEqual(sorted(file.name.partition("-")[0] for file in path.rglob("*") if file.is_file()),
+                         ["id", "plan"])
 
     def test_a_missing_helper_is_reported_before_any_work(self):
         command = shutil.copy(COMMAND, self.directory)

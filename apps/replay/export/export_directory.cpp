@@ -46,14 +46,25 @@ std::uint64_t read_export_id(const fs::path& directory) {
 // It also makes an NFS client drop its cached lookups of names that other hosts have changed.
 std::vector<fs::path> list_entries(const fs::path& path) { return {fs::directory_iterator(path), {}}; }
 
+bool is_ignored_entry(const fs::path& entry) {
+  return entry.filename().native().starts_with('.') || entry.filename() == "lost+found";
+}
+
+// Whether it has only the state of an export that no job is writing, as after `rm DIRECTORY/*`.
+bool is_emptied(const fs::path& directory) {
+  const auto is_staging = [](const fs::path& entry) { return entry.filename().native().starts_with(kStagingPrefix); };
+  return std::ranges::none_of(list_entries(directory / kStateName), is_staging) &&
+         std::ranges::all_of(list_entries(directory), is_ignored_entry);
+}
+
 // Any process may have created them, and been killed before this. Those on other file systems have existed before.
-void sync_ancestors(const fs::path& directory) {
+void sync_ancestors(const fs::path& file_path) {
   const auto read_device = [](const fs::path& path) {
     struct stat status {};
     return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
   };
-  const dev_t device = read_device(directory);
-  for (fs::path path = fs::canonical(directory); path.has_relative_path() && read_device(path.parent_path()) == device;
+  const dev_t device = read_device(file_path);
+  for (fs::path path = fs::canonical(file_path); path.has_relative_path() && read_device(path.parent_path()) == device;
        path = path.parent_path()) {
     sync_parent_directory(path);
   }
@@ -74,8 +85,8 @@ void check_export_directory(const fs::path& path, bool allows_export) {
   }
   // The state directory precedes all files of an export, so it is looked for after them.
   for (const fs::path& entry : list_entries(path)) {
+    if (is_ignored_entry(entry)) continue;
     const std::string name = entry.filename();
-    if (name.starts_with('.') || name == "lost+found") continue;
     if (!fs::exists(path / kStateName)) {
       throw InputError(fmt::format("the export directory {} is not empty: it has {}", path.string(), name));
     }
@@ -94,7 +105,7 @@ ExportDirectory::ExportDirectory(fs::path path, std::uint64_t export_id, std::ui
 void ExportDirectory::check_export_id() const {
   const std::optional<std::uint64_t> marker_id = parse_marker(read_marker().value_or("")).export_id;
   if (marker_id.value_or(export_id_) != export_id_ ||
-      (fs::exists(path_ / kStateName) && read_export_id(path_) != export_id_)) {
+      (fs::exists(path_ / kStateName) && !is_emptied(path_) && read_export_id(path_) != export_id_)) {
     throw_other_export(path_);
   }
 }
@@ -102,7 +113,8 @@ void ExportDirectory::check_export_id() const {
 void ExportDirectory::open_staging() const {
   check_export_directory(path_, true);
   const fs::path state_path = path_ / kStateName;
-  if (!fs::exists(state_path)) {
+  const bool has_state = fs::exists(state_path);
+  if (!has_state || (is_emptied(path_) && read_export_id(path_) != export_id_)) {
     // A rename does not replace a directory that has a file, on any file system, so one of several hosts succeeds.
     const fs::path draft_path = path_ / fmt::format("{}.{:016x}.tmp", kStateName, generate_random_id());
     fs::create_directory(draft_path);
@@ -110,13 +122,15 @@ void ExportDirectory::open_staging() const {
     write_new_file(draft_path / kIdName, fmt::format("{:016x} {:016x}\n", export_id_, generate_random_id()));
     sync_parent_directory(draft_path / kIdName);
     std::error_code error;
-    fs::rename(draft_path, state_path, error);
-    if (error) fs::remove_all(draft_path);
+    has_state ? fs::rename(draft_path / kIdName, state_path / kIdName) : fs::rename(draft_path, state_path, error);
+    fs::remove_all(draft_path);
     if (error && !fs::exists(state_path)) throw fs::filesystem_error("cannot rename", draft_path, error);
   }
-  sync_ancestors(state_path);
+  sync_ancestors(state_path / kIdName);
   check_export_id();
   fs::create_directory(staging_path_);
+  // Another export may have taken the directory while it counted as emptied.
+  if (read_export_id(path_) != export_id_) throw_other_export(path_);
 }
 
 fs::path ExportDirectory::get_plan_path(std::uint64_t plan_id) const {
@@ -137,9 +151,10 @@ std::optional<std::string> ExportDirectory::read_plan(std::uint64_t plan_id) con
   return read_text(get_plan_path(plan_id));
 }
 
-void ExportDirectory::create_probe(std::uint64_t process_token) const {
-  const fs::path path = staging_path_ / fmt::format("{}{:016x}", kProbePrefix, process_token);
+fs::path ExportDirectory::create_probe(std::uint64_t process_token) const {
+  fs::path path = staging_path_ / fmt::format("{}{:016x}", kProbePrefix, process_token);
   if (!fs::exists(path)) std::ignore = File::create_new(path);
+  return path;
 }
 
 std::set<std::uint64_t> ExportDirectory::list_probe_tokens() const {

@@ -46,7 +46,8 @@ class ExportDirectory {
   [[nodiscard]] std::optional<std::string> read_plan(std::uint64_t plan_id) const;
 
   // Only a process that shares this directory sees the probe, because no copy has this job's staging directory.
-  void create_probe(std::uint64_t process_token) const;
+  // Returns its path.
+  std::filesystem::path create_probe(std::uint64_t process_token) const;
   [[nodiscard]] std::set<std::uint64_t> list_probe_tokens() const;
 
   [[nodiscard]] std::filesystem::path get_path(std::string_view name) const { return path_ / name; }

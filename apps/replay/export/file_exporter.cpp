@@ -87,10 +87,12 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
 
 bool is_file_intact(const std::filesystem::path& path, const ExportedFile& expected) try {
   File file = File::open_for_reading(path);
+  // The page cache could hide damage on the device.
+  file.sync();
+  file.drop_cached_pages();
   FileChecksum checksum;
   std::vector<std::byte> buffer(kBatchBytes);
   while (const std::size_t byte_count = file.read_next(buffer)) checksum.add_bytes(Bytes(buffer).first(byte_count));
-  file.sync();
   return checksum.get_byte_count() == expected.byte_count && checksum.get_checksum() == expected.checksum;
 } catch (const std::system_error&) {
   return false;

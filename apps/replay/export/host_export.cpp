@@ -92,7 +92,7 @@ void HostExport::open_directory() {
   }
   const std::vector<std::byte> planned_files = encode_fields(plan_.files);
   directory_.record_plan(plan_.plan_id, {reinterpret_cast<const char*>(planned_files.data()), planned_files.size()});
-  directory_.create_probe(get_process_token());
+  staged_paths_.push_back(directory_.create_probe(get_process_token()));
   const auto is_present = [this](const auto& entry) { return fs::exists(directory_.get_path(entry.first)); };
   had_all_files_ = marker.files.size() > 1 && std::ranges::all_of(marker.files, is_present);
   const bool has_equal_records = plan_.run.totals || (marker.content_hash && marker.content_hash == plan_.content_hash);

@@ -7,23 +7,19 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <fstream>
 #include <system_error>
 
 #include "replay/hash.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/input_stream.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::replay {
 
 // Disks that are cloned from one image have equal inodes and times, so a file system is identified by its machine and
 // device. A network file system has another device number on each machine, so only its type counts.
 std::uint64_t identify_file_system(std::uint32_t type, std::uint64_t device) {
-  static const std::uint64_t boot_hash = [] {
-    std::string boot_id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-    return hash_bytes(std::as_bytes(std::span(boot_id)));
-  }();
+  static const std::uint64_t boot_hash = hash_bytes(std::as_bytes(std::span(get_boot_id())));
   return is_network_file_system_type(type) ? type : hash_object(device, boot_hash);
 }
 

@@ -5,6 +5,8 @@
 
 #include "replay/record.hpp"
 
+#include "replay/export/columns.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -26,6 +28,8 @@ Json describe_record_type() {
 
 std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
   if (std::ranges::count(labels.accounts, "") == std::ssize(labels.accounts)) labels.accounts.clear();
+  std::vector<std::string> source_files(input.source_files.size());
+  std::ranges::transform(input.source_files, source_files.begin(), escape_invalid_utf8);
   const Json metadata{
       {"program", kProgramName},
       {"record_type", describe_record_type()},
@@ -35,7 +39,7 @@ std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
       {"symbols", labels.symbols},
       {"accounts", labels.accounts},
       {"has_times", std::ranges::any_of(input.books, &EventTime::has_value, &BookMetadata::first_time)},
-      {"source_files", input.source_files},
+      {"source_files", source_files},
       {"key_columns", input.key_column_names},
       {"kept_columns", input.kept_column_names}};
   return metadata.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -9,6 +9,8 @@
 | Hosts with different runs wrote one export | No host compared its output with the plan | Each host computes the export's id again | `ExportJob.HostsWithDifferentRunsExportNothing` |
 | A program's corrected records kept the old files | The id covers the identity, digest and carry, which need not cover the records | The plan and the marker have a hash of all extents, from the commit record. Without one, no file is reused | `ExportJob.TheExportOfARunWithAnEqualIdentityAndOtherRecordsIsRefused` |
 | A damaged count of the marker was copied into the next, or failed each resume | The marker had no checksum | It has one. A damaged marker counts as missing | `RepeatedExport.RepairsEachDamagedNumberOfTheMarker` |
+| After `rm export/*`, the corrected night failed after its last step | The hidden state still named the earlier export | A directory without visible files or a staging directory is assigned again | `RepeatedExport.AnotherRunMayUseADirectoryWhoseVisibleFilesWereRemoved` |
+| Invalid UTF-8 in a trade file's name became U+FFFD | The manifest's JSON replaced it first | The name is escaped before it is stored | `RepeatedExport.EscapesTheInvalidBytesOfAFileName` |
 | New ancestors were not durable, and `EINVAL` from a directory's `fsync` failed the export | The export had its own code | It synchronises all ancestors on its file system, with the closing file's function | `RepeatedExport.SynchronisesEachAncestorWhereTheFileSystemCan` |
 | On NFS, the loser of the race for the marker could miss the winner's | A cached negative lookup; `ESTALE` | It lists the directory first, and shares `try_rename` with the closing file | None: there was no NFS to reproduce it on |
 

@@ -388,6 +388,25 @@ TEST_F(RepeatedExport, KeepsAllFilesThatItHasNotCreated) {
   EXPECT_TRUE(read_all_files() == texts);
 }
 
+TEST_F(RepeatedExport, AnotherRunMayUseADirectoryWhoseVisibleFilesWereRemoved) {
+  ASSERT_EQ(run_night(1, "export").exit_status, 0);
+  fs::remove(get_path("export/_export.json"));
+  EXPECT_THAT(run_night(2, "export").standard_error, HasSubstr("holds the export of another run"));
+  for (const fs::path& path : list_data_files(get_path("export"))) fs::remove(path);
+  const ProcessResult result = run_night(2, "export");
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(read_export({get_path("export")}) ==
+              split_rows(run_rankscan("records --columns all", {get_path("run-2")}).standard_output));
+}
+
+TEST_F(RepeatedExport, EscapesTheInvalidBytesOfAFileName) {
+  const fs::path path = get_path("m\xe4rz.csv");
+  std::ofstream(path) << "symbol,side,quantity,price\nA,buy,1,1\n";
+  run_replay("-n 1 --export-format csv",
+             {"--trades", path, "--output", get_path("run"), "--export", get_path("export")});
+  EXPECT_THAT(read_export({get_path("export")}), testing::ElementsAre(HasSubstr("m\\xe4rz.csv")));
+}
+
 TEST_F(RepeatedExport, RepairsEachDamagedNumberOfTheMarker) {
   ASSERT_EQ(run_night(1, "export").exit_status, 0);
   const std::string marker = read_file(get_path("export/_export.json"));
