@@ -68,7 +68,7 @@ class AgentSession final : public Session {
   } catch (const std::exception&) {
     std::terminate();
   }
-  Reply wait_for_reply(std::uint64_t request_id);
+  Reply wait_for_reply(std::uint64_t request_id, Nanoseconds min_timeout_ns = 0);
   std::optional<Reply> try_take_reply(std::uint64_t request_id, Nanoseconds deadline);
   void wait_for_kill() const;
   void store_reply(Packet packet);
@@ -127,7 +127,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   }
   Reply reply;
   try {
-    reply = wait_for_reply(request_id);
+    reply = wait_for_reply(request_id, spec.id != 0 ? connection_.min_split_timeout_ns : 0);
   } catch (...) {
     send_message(job::CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
     throw;
@@ -177,8 +177,9 @@ std::optional<std::uint64_t> AgentSession::query_disk_id(const MountKey& mount, 
   return reply.storage_host.disk_id;
 }
 
-AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {
-  const Nanoseconds deadline = add_duration(get_monotonic_time() + kAgentGraceNs, connection_.recover_timeout_ns);
+AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id, Nanoseconds min_timeout_ns) {
+  const Nanoseconds deadline =
+      add_duration(get_monotonic_time() + kAgentGraceNs, std::max(connection_.recover_timeout_ns, min_timeout_ns));
   while (true) {
     const Nanoseconds now = get_monotonic_time();
     const Nanoseconds wake_time = on_idle_ ? std::min(deadline, add_duration(now, idle_interval_ns_)) : deadline;

@@ -101,6 +101,7 @@ AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
       relocatable_start_timeout_ns_(options.relocatable_start_timeout_ns),
       context_{platform, options.recover_timeout_ns} {
   job_options_.start_timeout_ns = std::min(job_options_.start_timeout_ns, options.recover_timeout_ns / 2);
+  context_.has_foreign_launcher = job_options_.host_count == 0;
   job_options_.result_timeout_ns = options.recover_timeout_ns;
   communicators_[0] = std::make_unique<HostedCommunicator>(context_, job_options_, options.local_rank_count);
 }
@@ -388,7 +389,7 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
         context_.platform.send_message(make_message(id, peer, std::move(query)));
       }
     }
-    if (settings.timeout_ns == kNever && context_.recover_timeout_ns != kNever) continue;
+    if (settings.timeout_ns == kNever && context_.get_split_timeout() != kNever) continue;
     for (const Peer& peer : list_neighbor_peers(communicator->get_formation())) {
       const int count = 1 + (earlier_counts.contains(peer.incarnation) ? earlier_counts.at(peer.incarnation) : 0);
       if (silent_check_counts_.emplace(peer.incarnation, count).second && count > kQuietCheckCount) {

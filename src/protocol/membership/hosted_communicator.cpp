@@ -412,10 +412,15 @@ void HostedCommunicator::attach_assigned_members() {
   }
 }
 
+Nanoseconds HostedCommunicator::get_wait_timeout() const {
+  return is_job_communicator() || formation_.has_had_epoch() ? context_.recover_timeout_ns
+                                                             : context_.get_split_timeout();
+}
+
 // A spare waits for as long as the job answers.
 Nanoseconds HostedCommunicator::get_wait_deadline() const {
   const Nanoseconds contact_time = formation_.is_spare() ? formation_.get_contact_time().value_or(0) : 0;
-  return add_duration(std::max(wait_start_time_, contact_time), context_.recover_timeout_ns);
+  return add_duration(std::max(wait_start_time_, contact_time), get_wait_timeout());
 }
 
 void HostedCommunicator::check_wait(Nanoseconds now) {
@@ -429,8 +434,7 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
     is_rejected_ = true;
     fail_wait(now, problem->description);
   } else if (now >= get_wait_deadline()) {
-    fail_wait(now, fmt::format("waited {} (--recover-timeout) for {}{}",
-                               rankscan::format_duration(context_.recover_timeout_ns),
+    fail_wait(now, fmt::format("waited {} (--recover-timeout) for {}{}", rankscan::format_duration(get_wait_timeout()),
                                formation_.describe_missing_hosts(), problem ? "; " + problem->description : ""));
   }
 }

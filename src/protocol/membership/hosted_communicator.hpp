@@ -13,6 +13,13 @@ struct HostContext {
   std::optional<JobSettings> settings;  // Known once a rank has connected.
   std::map<int, std::string> programs;  // By job rank, as of its latest connection. See HostOffer.
   std::set<int> failed_subgroup_ranks;  // See AgentCore::has_left_failed_subgroup.
+  bool has_foreign_launcher = false;
+
+  // Of the wait for a subgroup's first epoch. MPI's first call on a communicator includes that wait, so under a foreign
+  // launcher a member may be as late as for a call.
+  [[nodiscard]] Nanoseconds get_split_timeout() const {
+    return has_foreign_launcher && settings ? std::max(recover_timeout_ns, settings->timeout_ns) : recover_timeout_ns;
+  }
 };
 
 class HostedCommunicator {
@@ -129,6 +136,7 @@ class HostedCommunicator {
   void record_local_error(const Error& error);
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
+  [[nodiscard]] Nanoseconds get_wait_timeout() const;
   [[nodiscard]] Nanoseconds get_wait_deadline() const;
   [[nodiscard]] Nanoseconds get_linger_deadline() const;
 

@@ -50,7 +50,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   get_mpi_launcher(${implementation} 2 launcher)
   add_binding_test(${prefix}.progress COMMAND ${launcher} ${execute_all} ${progress_test})
   add_binding_test(${prefix}.request_errors COMMAND ${launcher} ${preload} ${request_error_test})
-  add_binding_test(${prefix}.overlap COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=3s ${overlap_test})
+  # A rank may be later for its first call on a communicator than the recover timeout.
+  add_binding_test(${prefix}.overlap_beyond_recover_timeout
+                   COMMAND ${launcher} ${preload} RANKSCAN_RECOVER_TIMEOUT=5s ${overlap_test})
+  add_binding_test(${prefix}.overlap COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=5s ${overlap_test})
   add_binding_test(${prefix}.unsigned_extrema COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto
                    ${unsigned_extrema_test})
   if(implementation STREQUAL "openmpi") # The test waits for a timeout, whose message does not depend on MPI.

@@ -1,4 +1,4 @@
-/* One of 2 ranks, with RANKSCAN_TIMEOUT=3s. A nonblocking call's timeout starts only when the program waits for it. */
+/* One of 2 ranks, with a timeout of 5 s. A nonblocking call's timeout starts only when the program waits for it. */
 #define _GNU_SOURCE
 #include <unistd.h>
 
@@ -12,7 +12,7 @@ int main(int argc, char** argv) {
   MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &communicators[1]); /* It has no attachment yet. */
   int sums[2] = {1, 1};
   MPI_Request requests[2];
-  if (rank == 1) sleep(4); /* The program's computation, which exceeds the timeout. */
+  if (rank == 1) sleep(6); /* The program's computation, which exceeds the timeout. */
   for (int index = 0; index < 2; ++index)
     MPI_Iallreduce(MPI_IN_PLACE, &sums[index], 1, MPI_INT, MPI_SUM, communicators[index], &requests[index]);
   /* Rank 0 meanwhile waits for another request. */
