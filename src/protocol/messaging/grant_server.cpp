@@ -91,6 +91,8 @@ OffsetRange GrantServer::send_prefix(const std::deque<Answer>::iterator& answer,
                          rest.begin + round_to_fragments(max_bytes == 0 ? 0 : controller_.get_burst_bytes(), capacity));
   }
   const OffsetRange sent = rest.take_prefix(std::min(round_to_fragments(max_bytes, capacity), burst_end - rest.begin));
+  // A marker must arrive although the datagram before it exceeds the path's MTU. A virtual link drops a whole batch.
+  if (sent.is_empty()) network_.flush();
   writer_.write_range(answer->message, sent, answer->datagram_bytes);
   if (rest.is_empty()) answers_.erase(answer);
   return sent;

@@ -46,6 +46,29 @@ TEST_F(RealLinks, CallsOfEverySizePassABridgePortWithALowerMtu) {
   }
 }
 
+// A router drops a whole batch of segmentation offload whose first datagram is too large, and sends no ICMP error.
+TEST_F(RealLinks, ShortCallsPassARouterWithALowerMtuOnVirtualLinks) {
+  std::string setup =
+      "for link in port0 port1 port2 access uplink edge core; do ip link set $link mtu 9000; done && "
+      "ip address add 10.9.0.254/24 dev core && ip route add 10.9.0.0/25 dev core mtu lock 1500 && "
+      "echo 1 > /proc/sys/net/ipv4/ip_forward && nft 'add table ip filter; add chain ip filter output "
+      "{ type filter hook output priority 0; }; add rule ip filter output ip protocol icmp drop'";
+  for (int host = 0; host < 3; ++host) {
+    setup += fmt::format(
+        " && ip -netns host{0} link set eth0 mtu 9000 gso_max_segs 64 && ip -netns host{0} route add 10.9.0.0/25 via "
+        "10.9.0.254",
+        host);
+  }
+  for (const int element_count : {200, 400, 600, 800}) {
+    const auto result = run_bench(
+        setup,
+        fmt::format("--rendezvous 10.9.0.1:9000 --timeout 20s --iterations 5 --collective all-reduce --elements {}",
+                    element_count));
+    if (!result) GTEST_SKIP() << "cannot create a router in a user namespace";
+    expect_verified(*result);
+  }
+}
+
 TEST_F(RealLinks, ASlowLinkWithAShortQueueDropsFewPackets) {
   const auto result =
       run_bench("tc qdisc add dev uplink root tbf rate 50mbit burst 16k limit 48k",
