@@ -170,7 +170,6 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
                                                                     protocol::ArgumentErrorKind argument_error_kind) {
   const bool is_fused =
       loop_state_.group_depth != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
-  if (loop_state_.group_depth != 0 && !is_fused) flush_group();
   protocol::PendingCall& pending = allocate_call(argument_error_kind);
   if (is_fused) {
     add_to_group(pending, call);
