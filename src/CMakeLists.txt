@@ -51,6 +51,7 @@ target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_stage>)
 target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(rankscan PRIVATE LINKER:-z,nodelete) # For loop/output/exit_audit.cpp.
 set_property(TARGET rankscan APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 # Before 1.0, a minor release may change the binary interface.

@@ -6,6 +6,7 @@
 
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
+#include "loop/output/exit_audit.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "storage/format/checksum.hpp"
 
@@ -74,6 +75,10 @@ void report_copy_sets(Communicator& communicator, const storage::OutputStore& st
       CopySet& copy_set = output.copy_sets.emplace_back();
       for (const std::uint32_t node : nodes) copy_set.push_back(disks.at(node));
     }
+  }
+  if (detail::get_loop_state(communicator).storage_host.launcher_id == StorageHost::kNoLauncher &&
+      detail::Lane(communicator).is_leader()) {
+    audit_disk_at_exit(output.output_id, directory, communicator.get_timeout() / 4);
   }
   report_committed_output(communicator, output);
 }
