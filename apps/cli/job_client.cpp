@@ -31,6 +31,23 @@ std::vector<std::string> list_pending_addresses(const std::vector<AgentRequest>&
   return addresses;
 }
 
+bool is_from_job(const protocol::StatusResponse& response) {
+  return response.stop_result != protocol::StopResult::kNoJob &&
+         response.stop_result != protocol::StopResult::kNotRejoined;
+}
+
+// `responses` are those of all addresses to a stop request, and none is from a job.
+protocol::StatusResponse confirm_absence_of_job(const JobClientOptions& options,
+                                                const std::vector<protocol::StatusResponse>& responses) {
+  if (std::ranges::count(responses, protocol::StopResult::kNotRejoined, &protocol::StatusResponse::stop_result) == 0) {
+    return responses.front();
+  }
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("{} is stopping, but had not rejoined its earlier job; that job may still run, so repeat the "
+                          "command with another of its hosts",
+                          options.rendezvous));
+}
+
 }  // namespace
 
 void add_job_client_options(CLI::App& command, JobClientOptions& options) {
@@ -67,7 +84,7 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
       }
       if (options.should_stop) deadline = add_duration(get_monotonic_time(), options.timeout_ns);
       if (!response->report) continue;
-      if (!options.should_stop || response->stop_result != protocol::StopResult::kNoJob) {
+      if (!options.should_stop || is_from_job(*response)) {
         result = *response;
       } else if (std::exchange(send_time, kNever) != kNever) {
         no_job_responses.push_back(*response);
@@ -85,7 +102,7 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
     // An agent that is in no job cannot confirm the request for another one, which may be in a job.
     if (agent_count > 0 && std::ssize(no_job_responses) == agent_count) {
       const std::vector<std::string> silent_addresses = list_pending_addresses(requests);
-      if (silent_addresses.empty()) return no_job_responses.front();
+      if (silent_addresses.empty()) return confirm_absence_of_job(options, no_job_responses);
       if (now >= deadline) {
         throw Error(StatusCode::kUnavailable,
                     fmt::format("no answer from {} within {}, so a job may still run there; the hosts that answered "

@@ -110,7 +110,9 @@ void StatusService::confirm_stop_requests(Nanoseconds now) {
   protocol::StopResult result = protocol::StopResult::kJobEnded;
   if (!formation.has_job_ended()) {
     if (formation.get_membership() && options_.host_count != 0) return;
-    result = formation.get_membership() ? protocol::StopResult::kPublished : protocol::StopResult::kNoJob;
+    result = formation.get_membership()          ? protocol::StopResult::kPublished
+             : options_.durable_state.membership ? protocol::StopResult::kNotRejoined
+                                                 : protocol::StopResult::kNoJob;
   }
   for (auto& [request_id, entry] : std::exchange(stop_responses_, {})) {
     auto& [client, response] = entry;

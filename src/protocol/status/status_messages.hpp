@@ -120,6 +120,7 @@ enum class StopResult : std::uint8_t {
   kNoJob,      // The host had joined no job, and stops.
   kPublished,  // Under another launcher. Only the ranks can end the job, and it cannot continue without this agent.
   kJobEnded,
+  kNotRejoined,  // The host stops, but its state file has a job that may still run without it.
 };
 
 struct StatusResponse {
