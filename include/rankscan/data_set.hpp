@@ -175,6 +175,8 @@ struct LeaderOptions {
   // Of the data set that the function returns, on this host.
   std::filesystem::path directory{};
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+  // The data sets below it are needed only until the call returns, so no later drain hands them over.
+  std::filesystem::path scratch_directory{};
 };
 
 struct LeaderResult {

@@ -64,6 +64,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.rendezvous_addresses = network.rendezvous_addresses;
   // The last quarter of the grace period is for the checkpoint.
   formation.stop_recovery_timeout_ns = std::max(formation.stop_recovery_timeout_ns, job.grace_period_ns / 4 * 3);
+  formation.release_timeout_ns = job.grace_period_ns / 5 * 3;
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
   formation.begin_disk_check = std::bind_front(&DiskMonitor::begin_check, &disks);

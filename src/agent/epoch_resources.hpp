@@ -60,6 +60,9 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
     return epoch_->get_region().get_loop_signals().get_count(signal) > 0;
   }
+  [[nodiscard]] HostRelease get_release() const override {
+    return epoch_->get_region().get_loop_signals().release.load_release(epoch_->get_config().settings.host_set_id);
+  }
   [[nodiscard]] std::set<int> list_data_peers() const override;
   void send_probe(const protocol::LinkProbe& probe) override { epoch_->send_probe(probe); }
   std::vector<protocol::LinkProbe> receive_probes() override { return epoch_->receive_probes(); }

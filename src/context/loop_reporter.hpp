@@ -6,7 +6,10 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <utility>
+
+#include "context/host_release.hpp"
 
 namespace rankscan {
 
@@ -18,16 +21,16 @@ enum class LoopSignal : std::uint8_t {
   // A stage or a loop waits for a file, a copy or a further machine, so each idle host should get ranks. The host with
   // index 0 must raise it. All ranks then poll_job_request(), and call recover() once they have agreed on kDrain.
   kNeedsIdleHosts,
-  kInStage,  // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
-  // Only draining hosts have some partition of a data set. If the epoch ends meanwhile, the job stops.
-  kNeedsDrainingHosts,
-  kSupervised,  // See SupervisedScope.
+  kInStage,      // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
+  kHasDataSets,  // The rank has opened or committed one.
+  kSupervised,   // See SupervisedScope.
 };
 inline constexpr std::size_t kLoopSignalCount = 8;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {
   std::array<std::atomic<std::int32_t>, kLoopSignalCount> counts;
+  SharedHostRelease release;
 
   [[nodiscard]] int get_count(LoopSignal signal) const { return counts[static_cast<std::size_t>(signal)].load(); }
 };
@@ -42,6 +45,20 @@ class LoopReporter {
     for (std::size_t index = 0; shared_counts_ != nullptr && index < kLoopSignalCount; ++index) {
       if (counts_[index] != 0) shared_counts_->counts[index] += counts_[index];
     }
+    if (shared_counts_ != nullptr && copies_) shared_counts_->release.store_copies(*copies_);
+  }
+
+  // Only for the current epoch.
+  void publish_release(ReleaseState state, std::uint16_t machine_count = 0) {
+    const std::scoped_lock lock(mutex_);
+    if (shared_counts_ != nullptr) shared_counts_->release.store_state(state, machine_count);
+  }
+
+  // Only a host's leader calls it.
+  void publish_copies(const DataSetCopies& copies) {
+    const std::scoped_lock lock(mutex_);
+    copies_ = copies;
+    if (shared_counts_ != nullptr) shared_counts_->release.store_copies(copies);
   }
 
   void add_to_count(LoopSignal signal, std::int32_t difference) {
@@ -54,6 +71,7 @@ class LoopReporter {
  private:
   std::mutex mutex_;
   std::array<std::int32_t, kLoopSignalCount> counts_{};
+  std::optional<DataSetCopies> copies_;
   LoopSignalCounts* shared_counts_ = nullptr;
 };
 

@@ -14,6 +14,8 @@ namespace {
 // A longer removal continues in the background.
 constexpr std::chrono::milliseconds kRemovalWaitTime{200};
 
+thread_local std::uint64_t locality_query_count = 0;
+
 }  // namespace
 
 DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network)
@@ -79,7 +81,10 @@ void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
   });
 }
 
+std::uint64_t count_locality_queries() noexcept { return locality_query_count; }
+
 bool DataSetState::is_local(std::uint64_t partition) const {
+  ++locality_query_count;
   const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog();
   const std::scoped_lock lock(mutex_);
   if (local_catalog_.lock() != catalog) {
@@ -127,7 +132,7 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
 }
 
 void DataSetState::remove(bool removes_directory) {
-  if (is_removed_.exchange(true)) return;
+  if (is_removed_->exchange(true)) return;
   remote_->outdate_placement();
   recompute_cells = nullptr;
   files_->close_store();

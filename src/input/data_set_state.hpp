@@ -47,6 +47,9 @@ struct CopyReport {
   }
 };
 
+// How often this thread has called DataSetState::is_local.
+[[nodiscard]] std::uint64_t count_locality_queries() noexcept;
+
 // The thread that uses the HostNetwork calls the methods that are not const, and remove().
 class DataSetState {
  public:
@@ -86,7 +89,9 @@ class DataSetState {
 
   // Removes the files of this origin, and with `removes_directory` the directory if that is then empty.
   void remove(bool removes_directory = true);
-  [[nodiscard]] bool is_removed() const noexcept { return is_removed_; }
+  [[nodiscard]] bool is_removed() const noexcept { return *is_removed_; }
+  // It outlives the handle.
+  [[nodiscard]] std::shared_ptr<const std::atomic<bool>> get_removal_flag() const noexcept { return is_removed_; }
 
   // Collective among the leaders: writes the cells again that no host has. It is set if the set is recomputable.
   std::function<void(const LeaderContext&)> recompute_cells;
@@ -103,7 +108,7 @@ class DataSetState {
   std::shared_ptr<const SetRecord> record_;
   RunIdentity identity_;
   std::uint64_t fingerprint_ = 0;
-  std::atomic<bool> is_removed_ = false;
+  std::shared_ptr<std::atomic<bool>> is_removed_ = std::make_shared<std::atomic<bool>>(false);
   std::optional<DirectoryWorker> worker_;
 
   mutable std::mutex mutex_;  // Guards the next two.

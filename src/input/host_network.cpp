@@ -1,20 +1,13 @@
 #include "input/host_network.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
-#include "system/clock.hpp"
-#include "system/diagnostic.hpp"
 
 namespace rankscan::input {
 namespace {
-
-// A drain waits this long for copies other than the only ones. It leaves most of the default grace period.
-constexpr Nanoseconds kMaxFurtherCopyTimeNs = 8'000'000'000;
 
 // A leader's inspections of its directories. One that fails has no copy, because the job can read those of other hosts.
 class Inspections {
@@ -66,14 +59,24 @@ std::vector<HostCopies> select_copies(std::span<const std::vector<CopyReport>> r
   return copies;
 }
 
-// The partitions that are complete on a draining host, and on no other host.
-PartitionSet find_draining_partitions(const SetPlacement& placement) {
-  PartitionSet draining;
-  PartitionSet remaining;
-  for (std::size_t host = 0; host < placement.copies.size(); ++host) {
-    (placement.layout->leaders[host].is_draining ? draining : remaining).insert(placement.copies[host].complete);
+// The fewest hosts that have all of any one partition.
+std::uint16_t count_min_copies(const DataSetState& set) {
+  const std::shared_ptr<const SetPlacement> placement = set.get_remote()->get_placement();
+  if (!placement) return 0;
+  const std::uint64_t partition_count = set.get_record()->definition.partition_count;
+  std::map<std::uint64_t, int> differences{{0, 0}};  // By partition: its copy count minus that of the previous one.
+  for (const HostCopies& host : placement->copies) {
+    for (const PartitionRange range : host.complete.get_ranges()) {
+      ++differences[range.begin];
+      --differences[range.end];
+    }
   }
-  return subtract_partitions(draining, remaining);
+  int copy_count = 0;
+  int min_count = UINT16_MAX;
+  for (const auto& [partition, difference] : differences) {
+    if (partition < partition_count) min_count = std::min(min_count, copy_count += difference);
+  }
+  return static_cast<std::uint16_t>(min_count);
 }
 
 }  // namespace
@@ -88,6 +91,41 @@ struct HostNetwork::RunResult {
 void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) {
   sets_.push_back(set);
   apply_received_placement(*set);
+  if (set->get_options().is_durable) remember_set(*set, set->get_record());
+  if (!set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
+  if (election_.layout && election_.layout->is_leader) publish_copies(list_sets());
+}
+
+void HostNetwork::set_reporter(const std::shared_ptr<LoopReporter>& reporter) {
+  if (reporter_ == reporter) return;
+  reporter_ = reporter;
+  if (set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
+}
+
+void HostNetwork::remember_set(const DataSetState& set, std::shared_ptr<const SetRecord> record) {
+  const SetOptions& options = set.get_options();
+  std::erase_if(durable_sets_, [&](const auto& entry) {
+    const SetOptions& other = entry.second.options;
+    return other.key == options.key && other.directories == options.directories;
+  });
+  durable_sets_[options.set_id] = {options, std::move(record), set.get_removal_flag()};
+}
+
+void HostNetwork::forget_sets(const std::filesystem::path& directory) {
+  std::erase_if(durable_sets_, [&](const auto& entry) {
+    const std::filesystem::path path = entry.second.options.directories.front().lexically_relative(directory);
+    return !path.empty() && *path.begin() != "..";
+  });
+}
+
+std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets() {
+  std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
+  for (const auto& [set_id, durable_set] : durable_sets_) {
+    if (std::ranges::any_of(sets, [id = set_id](const auto& set) { return set->get_options().set_id == id; })) continue;
+    sets.push_back(std::make_shared<DataSetState>(durable_set.options, shared_from_this()));
+    sets.back()->set_record(durable_set.record);
+  }
+  return sets;
 }
 
 std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
@@ -97,6 +135,7 @@ std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
     if (set && !set->is_removed()) sets.push_back(std::move(set));
   }
   sets_.assign(sets.begin(), sets.end());
+  std::erase_if(durable_sets_, [](const auto& entry) { return entry.second.is_removed->load(); });
   return sets;
 }
 
@@ -144,8 +183,7 @@ void HostNetwork::apply_received_placement(DataSetState& set) {
 
 void HostNetwork::hold_election(HostRounds& rounds) {
   const std::shared_ptr<const HostLayout>& previous = election_.layout;
-  const Candidacy own{process_id_, previous && previous->is_leader, previous && previous->is_deputy,
-                      !list_sets().empty()};
+  const Candidacy own{process_id_, previous && previous->is_leader, previous && previous->is_deputy, has_known_sets()};
   election_ = elect_leaders(rounds, own, [&] {
     if (!server_) server_ = std::make_shared<CopyServer>(detail::Lane(rounds.get_communicator()).describe_host());
     return server_->get_address();
@@ -155,7 +193,8 @@ void HostNetwork::hold_election(HostRounds& rounds) {
 void HostNetwork::begin_epoch(HostRounds& rounds) {
   const std::uint64_t epoch_id = detail::Lane(rounds.get_communicator()).describe_host().epoch_id;
   if (election_.layout && election_.layout->own_host.epoch_id == epoch_id) return;
-  drain_signal_.reset();
+  const std::uint64_t host_set_id = detail::get_loop_state(rounds.get_communicator()).host_set_id;
+  if (std::exchange(host_set_id_, host_set_id) != host_set_id) handed_over_host_count_ = 0;
   received_placements_.clear();
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->get_remote()->outdate_placement();
   hold_election(rounds);
@@ -167,6 +206,7 @@ std::vector<std::byte> HostNetwork::run_function(HostRounds& rounds, const Leade
                                                  const BackupHandler& on_backup) {
   const std::shared_ptr<const HostLayout> layout = election_.layout;
   rounds.set_leader(layout->is_leader);
+  rounds.get_needs().set_handed_over_host_count(handed_over_host_count_);
   needs_location_ = !are_sets_located_;
   placed_sets_.clear();
   received_placements_.clear();
@@ -205,8 +245,8 @@ void HostNetwork::synchronize(HostRounds& rounds) {
   });
 }
 
-std::vector<std::uint64_t> HostNetwork::locate_copies(const LeaderContext& context) {
-  const std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
+std::vector<std::uint64_t> HostNetwork::locate_copies(const LeaderContext& context,
+                                                      std::span<const std::shared_ptr<DataSetState>> sets) {
   Inspections inspections;
   for (const std::shared_ptr<DataSetState>& set : sets) {
     set->get_remote()->outdate_placement();
@@ -237,61 +277,38 @@ void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_
 
 void HostNetwork::locate_sets(const LeaderContext& context) {
   if (!std::exchange(needs_location_, false)) return;
-  for (const std::uint64_t set_id : locate_copies(context)) recompute_set(context, set_id);
+  const std::vector<std::shared_ptr<DataSetState>> sets = open_known_sets();
+  for (const std::uint64_t set_id : locate_copies(context, sets)) recompute_set(context, set_id);
+  publish_copies(sets);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
 }
 
-void HostNetwork::copy_from_draining_hosts(HostRounds& rounds) {
+int HostNetwork::count_draining_hosts(HostRounds& rounds) {
   begin_epoch(rounds);
-  hold_election(rounds);  // It shows which hosts are draining.
-  if (!election_.has_sets || std::ranges::none_of(election_.layout->leaders, &HostLeader::is_draining)) return;
-  const auto replace_copies = [this](const LeaderContext& context) {
-    replace_draining_copies(context);
-    return std::vector<std::byte>();
-  };
-  run_function(rounds, replace_copies, {});
+  hold_election(rounds);
+  return static_cast<int>(std::ranges::count(election_.layout->leaders, true, &HostLeader::is_draining));
 }
 
-void HostNetwork::replace_draining_copies(const LeaderContext& context) {
-  const auto needs_draining_hosts = [&] {
-    std::ignore = locate_copies(context);
-    return context.group.is_true_anywhere(
-        std::ranges::any_of(list_sets(), [](const std::shared_ptr<DataSetState>& set) {
-          return !find_draining_partitions(*set->get_remote()->get_placement()).get_ranges().empty();
-        }));
-  };
-  if (needs_draining_hosts()) {
-    // Raised before the transfer, because the drain's time limit or a failure can end the epoch during it.
-    drain_signal_.emplace(context.rounds.get_reporter(), LoopSignal::kNeedsDrainingHosts);
-    restore_copies(context, 1, kNever);
-    if (needs_draining_hosts()) {
-      return print_diagnostic("warning: the job stops, because only draining hosts have some partitions");
-    }
-    drain_signal_.reset();
+void HostNetwork::publish_copies(std::span<const std::shared_ptr<DataSetState>> located_sets) {
+  std::uint16_t min_count = UINT16_MAX;
+  for (const std::shared_ptr<DataSetState>& set : located_sets) {
+    const std::uint16_t copy_count = count_min_copies(*set);
+    min_count = std::min(min_count, copy_count);
+    const auto durable_set = durable_sets_.find(set->get_options().set_id);
+    if (durable_set != durable_sets_.end()) durable_set->second.copies = {host_set_id_, copy_count};
   }
-  restore_copies(context, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
-}
-
-void HostNetwork::restore_copies(const LeaderContext& context, std::size_t max_copy_count, Nanoseconds end_time) {
-  std::vector<std::future<bool>> restorations;
-  for (const std::shared_ptr<DataSetState>& set : list_sets()) {
-    restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count)));
+  for (const auto& [set_id, set] : durable_sets_) {
+    min_count = set.copies.host_set_id == host_set_id_ ? std::min(min_count, set.copies.min_copy_count) : 0;
   }
-  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
-    const auto deadline = std::chrono::steady_clock::now() + kLeaderPollInterval;
-    const bool is_finished = std::ranges::all_of(restorations, [&](const std::future<bool>& restoration) {
-      return !restoration.valid() || restoration.wait_until(deadline) == std::future_status::ready;
-    });
-    return is_finished || context.rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
-               ? std::optional(true)
-               : std::nullopt;
-  });
+  reporter_->publish_copies({host_set_id_, min_count});
 }
 
 std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator) {
   std::shared_ptr<void>& network = detail::get_loop_state(communicator).history->host_network;
   if (!network) network = std::make_shared<HostNetwork>();
-  return std::static_pointer_cast<HostNetwork>(network);
+  std::shared_ptr<HostNetwork> host_network = std::static_pointer_cast<HostNetwork>(network);
+  host_network->set_reporter(detail::get_loop_state(communicator).reporter);
+  return host_network;
 }
 
 JobRequest synchronize_data_sets(Communicator& communicator) {
@@ -305,12 +322,6 @@ JobRequest synchronize_data_sets(Communicator& communicator) {
     if (rounds.get_request() != JobRequest::kNone) return rounds.get_request();
     std::this_thread::sleep_for(rounds.get_interval() / 4);
   }
-}
-
-void prepare_drain(Communicator& communicator) {
-  const std::shared_ptr<HostNetwork> network = get_host_network(communicator);
-  HostRounds rounds(communicator, network->get_client(), {.throws_on_request = false});
-  network->copy_from_draining_hosts(rounds);
 }
 
 }  // namespace rankscan::input

@@ -18,8 +18,10 @@ namespace rankscan::input {
 using LeaderFunction = std::function<std::vector<std::byte>(const LeaderContext&)>;
 
 // The communicator's thread uses it between runs, and the leader's function during a run.
-class HostNetwork {
+class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
  public:
+  // The communicators that share this object are open one at a time.
+  void set_reporter(const std::shared_ptr<LoopReporter>& reporter);
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
   [[nodiscard]] const std::shared_ptr<RemovedSets>& get_removed_sets() const noexcept { return removed_sets_; }
   // True on a rank that has lost no election yet, and so may be a leader.
@@ -27,6 +29,13 @@ class HostNetwork {
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
   void add_set(const std::shared_ptr<DataSetState>& set);
   [[nodiscard]] std::vector<std::uint64_t> list_origin_ids();
+  // For a durable set that the job was given or has committed. A drain hands it over even if it is not open.
+  void remember_set(const DataSetState& set, std::shared_ptr<const SetRecord> record);
+  // Those below `directory`.
+  void forget_sets(const std::filesystem::path& directory);
+  [[nodiscard]] bool has_known_sets() { return !list_sets().empty() || !durable_sets_.empty(); }
+  // The open sets, and a new state for each remembered one that is not open.
+  [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets();
 
   // Collective: a run, after an election if the epoch is new. `function` must call locate_sets() before it reads a set,
   // and before it returns. Its backups go to the deputy's `on_backup`.
@@ -34,13 +43,25 @@ class HostNetwork {
                                      const BackupHandler& on_backup = {});
   // Collective, before all ranks read data sets: a run that only calls locate_sets(), if one is needed.
   void synchronize(HostRounds& rounds);
-  // Collective: replaces the copies of draining hosts, the only ones first. If one of those is not replaced before the
-  // epoch ends, the job stops instead of completing the drain.
-  void copy_from_draining_hosts(HostRounds& rounds);
+  // Of the latest election: any rank has_known_sets().
+  [[nodiscard]] bool has_any_rank_sets() const noexcept { return election_.has_sets; }
+  // OutputHandover::copy_count of the latest loop that has committed output.
+  [[nodiscard]] int get_output_copy_count() const noexcept { return output_copy_count_; }
+  void set_output_copy_count(int copy_count) noexcept { output_copy_count_ = copy_count; }
+  // See NeedsReport.
+  void set_handed_over_host_count(int host_count) noexcept { handed_over_host_count_ = host_count; }
+  // Collective: holds an election, whose layout shows which hosts are draining.
+  int count_draining_hosts(HostRounds& rounds);
+  // Collective, after an election in this epoch: a run whose function need not call locate_sets().
+  std::vector<std::byte> run_function(HostRounds& rounds, const LeaderFunction& function,
+                                      const BackupHandler& on_backup);
 
   // The rest is for a run. This one is collective: once in each epoch it finds the copies of all sets, recomputes what
   // it can, and starts to replace lost copies.
   void locate_sets(const LeaderContext& context);
+  // Collective: sets the placement of `sets`. Returns the ids of the recomputable ones that lack a partition.
+  std::vector<std::uint64_t> locate_copies(const LeaderContext& context,
+                                           std::span<const std::shared_ptr<DataSetState>> sets);
   // Lets other hosts read from `set`, and store into it. A job of one host has no server.
   ServerAddress serve_set(DataSetState& set, const HostLayout& layout);
   // The host's other ranks get it at the end of the run.
@@ -54,29 +75,35 @@ class HostNetwork {
 
     static auto get_fields(auto& self) { return std::tie(self.partition_count, self.copies); }
   };
+  struct DurableSet {
+    SetOptions options;
+    std::shared_ptr<const SetRecord> record;
+    std::shared_ptr<const std::atomic<bool>> is_removed;
+    DataSetCopies copies{};  // On a leader: when the set was last located.
+  };
   struct RunResult;
 
+  // The open ones. It also forgets those that were removed.
   [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> list_sets();
   void hold_election(HostRounds& rounds);
   void begin_epoch(HostRounds& rounds);
-  std::vector<std::byte> run_function(HostRounds& rounds, const LeaderFunction& function,
-                                      const BackupHandler& on_backup);
   [[nodiscard]] std::vector<SharedPlacement> list_new_placements() const;
   void apply_received_placement(DataSetState& set);
-  // Returns the ids of the recomputable sets that lack a partition.
-  std::vector<std::uint64_t> locate_copies(const LeaderContext& context);
   void recompute_set(const LeaderContext& context, std::uint64_t set_id);
-  // After locate_copies(). Waits until the remaining hosts have stored their copies or have failed, or until
-  // `end_time`.
-  void restore_copies(const LeaderContext& context, std::size_t max_copy_count, Nanoseconds end_time);
-  void replace_draining_copies(const LeaderContext& context);
+  // On a leader: tells the agent how many copies the known sets have. `located_sets` have current placements.
+  void publish_copies(std::span<const std::shared_ptr<DataSetState>> located_sets);
 
   std::uint64_t process_id_ = generate_random_id();
   std::shared_ptr<RemovedSets> removed_sets_ = std::make_shared<RemovedSets>();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
-  std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
-  std::optional<ScopedLoopSignal> drain_signal_;   // LoopSignal::kNeedsDrainingHosts.
+  std::vector<std::weak_ptr<DataSetState>> sets_;     // In the order of their commits.
+  std::map<std::uint64_t, DurableSet> durable_sets_;  // By id.
+  std::shared_ptr<LoopReporter> reporter_;
+  int output_copy_count_ = 0;
+  int handed_over_host_count_ = 0;              // Since the hosts have last changed.
+  std::optional<ScopedLoopSignal> set_signal_;  // LoopSignal::kHasDataSets.
+  std::uint64_t host_set_id_ = 0;               // Of the latest election.
 
   // Of the epoch of the latest election, and equal on all ranks.
   Election election_;
@@ -96,7 +123,5 @@ class HostNetwork {
 // Collective, for each attempt of a loop that reads a data set. It also waits while a read of any rank is blocked,
 // until that read's recover timeout or a request of the job, which it returns.
 JobRequest synchronize_data_sets(Communicator& communicator);
-// Collective, before the recovery that answers a drain.
-void prepare_drain(Communicator& communicator);
 
 }  // namespace rankscan::input

@@ -96,9 +96,26 @@ bool HostRounds::run_round(bool is_busy) {
   if (options_.throws_on_request && request_ == JobRequest::kStop) {
     throw AgreedError(StatusCode::kInterrupted, "the job was stopped");
   }
-  if (options_.throws_on_request && request_ == JobRequest::kDrain) throw DrainRequest();
+  if (options_.throws_on_request && request_ == JobRequest::kDrain) respond_to_drain();
   if ((value.flags & kHasProgress) != 0) show_progress(value);
   return (value.flags & kIsBusy) != 0;
+}
+
+void HostRounds::respond_to_drain() {
+  const bool is_draining = is_leader_ && detail::Lane(communicator_).describe_host().is_draining;
+  const std::vector<std::byte> bytes =
+      gather_bytes(is_leader_ ? encode_fields(needs_.make_report(is_draining)) : std::vector<std::byte>());
+  std::vector<NeedsReport> reports;
+  for (FieldReader reader(bytes); !reader.get_remaining_bytes().empty();) {
+    if (!reader.read(reports.emplace_back()))
+      throw std::runtime_error("the ranks run different versions of the library");
+  }
+  if (const DrainResponse response = choose_drain_response(reports); response != DrainResponse::kContinue) {
+    throw DrainRequest({is_draining, response == DrainResponse::kRelease,
+                        std::ranges::max(reports, {}, &NeedsReport::machine_count).machine_count,
+                        static_cast<int>(std::ranges::count(reports, true, &NeedsReport::is_draining))});
+  }
+  if (is_draining) reporter_->publish_release(ReleaseState::kPending);
 }
 
 // Throws the failure of the lowest rank that has one. Otherwise it returns the first wait.

@@ -14,6 +14,7 @@
 
 #include "context/loop_reporter.hpp"
 #include "input/copy_client.hpp"
+#include "input/stage_needs.hpp"
 #include "rankscan/tasks.hpp"
 #include "storage/rank_group.hpp"
 
@@ -25,10 +26,20 @@ class AgreedError : public Error {
   using Error::Error;
 };
 
-// All ranks throw it at the same point, and must then recover.
-class DrainRequest : public std::runtime_error {
- public:
-  DrainRequest() : std::runtime_error("the job's ranks are moving") {}
+// What the ranks have agreed on, before they answer a drain.
+struct DrainTerms {
+  bool is_host_draining = false;    // This rank's host, before that agreement.
+  bool may_release = true;          // No task needs a draining host.
+  std::uint16_t machine_count = 0;  // See StageNeeds.
+  int draining_host_count = 0;      // It is 0 if unknown.
+};
+
+// All ranks throw it at the same point. They must then answer it, and recover.
+struct DrainRequest : std::runtime_error {
+  explicit DrainRequest(DrainTerms agreed_terms = {})
+      : std::runtime_error("the job's ranks are moving"), terms(agreed_terms) {}
+
+  DrainTerms terms;
 };
 
 struct RoundOptions {
@@ -67,7 +78,7 @@ class HostRounds {
   void announce_failure(Status failure) { own_failure_ = std::move(failure); }
   // Of the latest round.
   [[nodiscard]] bool is_waiting() const noexcept { return wait_signal_.has_value(); }
-  // Only a leader prints the warnings.
+  // Only a leader prints the warnings, and reports needs.
   void set_leader(bool is_leader) noexcept { is_leader_ = is_leader; }
   // Forgets the wait, the progress and the activity of the previous attempt.
   void begin_attempt();
@@ -89,6 +100,8 @@ class HostRounds {
   // Of the latest round.
   [[nodiscard]] JobRequest get_request() const noexcept { return request_; }
   [[nodiscard]] TaskActivity& get_activity() noexcept { return activity_; }
+  // Only those of the leaders count. A stage continues during a drain while they are unknown or include such a host.
+  [[nodiscard]] StageNeeds& get_needs() noexcept { return needs_; }
 
  private:
   // The bitwise OR of all ranks' values.
@@ -99,6 +112,7 @@ class HostRounds {
   };
 
   std::string gather_texts(const std::string& own_wait, const Status& own_failure);
+  void respond_to_drain();
   void show_wait(const std::string& description);
   void show_progress(const RoundValue& value) const;
 
@@ -117,6 +131,7 @@ class HostRounds {
   Nanoseconds warning_time_ = kNever;
   std::atomic<JobRequest> request_ = JobRequest::kNone;
   TaskActivity activity_;
+  StageNeeds needs_;
 
   std::mutex mutex_;  // Guards the rest.
   std::condition_variable woken_;

@@ -70,6 +70,7 @@ void LeaderContext::wait_for_backups() const {
 }
 
 void LeaderContext::wait_for_recovery(const std::string& description, std::optional<Nanoseconds>& deadline) const {
+  rounds.get_needs().mark_known();
   rounds.set_wait(description);
   while (true) {
     rounds.limit_wait(deadline);

@@ -16,7 +16,7 @@
 namespace rankscan::job {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 9;
+inline constexpr std::uint32_t kAgentProtocolVersion = 10;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {

@@ -194,12 +194,15 @@ int Launcher::run() {
     }
   }
   agent::delay_termination_signals();
-  protocol::LauncherResult result = job_status_->get_result();
-  result.has_committed_output = options_.node_count > 0 && memories_.front().has_committed_output();
-  if (result.has_unreleased_output()) {
+  const protocol::LauncherResult result = job_status_->get_result();
+  if (result.has_unconfirmed_stop()) {
     print_diagnostic(
-        "error: this host has neither drained nor learned the job's outcome, so it may have the only copy of a part of "
-        "a finished step loop's output");
+        "error: this host has neither drained nor learned the job's outcome, so the job may still run, and this host "
+        "may have the only copy of some of its input or output; keep its directories");
+  } else if (result.has_stopped_for_this_host()) {
+    print_diagnostic(
+        "error: the job has stopped instead of draining this host, because it needs input or output that only draining "
+        "hosts have; keep this host's directories");
   }
   const int exit_status = result.get_exit_status();
   if (exit_status == EXIT_SUCCESS && state_file_) CompletedJobs(state_file_->get_path(), options_).record_completion();

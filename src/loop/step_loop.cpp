@@ -142,7 +142,6 @@ void LoopRunner::run_attempt() {
       deliver_result(!is_complete);
       return;
     }
-    if (context_.options.input) input::prepare_drain(communicator);
     communicator.recover().throw_if_failed();
   }
 }

@@ -147,6 +147,7 @@ void LeaderProgram::check_same_stage(const LeaderContext& context) const {
 void LeaderProgram::run_current_stage(const LeaderContext& context) {
   const StageCall& call = call_.value();
   const std::uint64_t index = records_.size();
+  context.rounds.get_needs().begin_stage();
   if (call.description.check_arguments) call.description.check_arguments();
   for (const std::vector<std::byte>& change : std::exchange(log_backups_, {})) {
     if (call.log != nullptr && log_backup_index_ == index) call.log->apply_backup(change);

@@ -125,6 +125,7 @@ class SetOpener {
         missing.get_hull().begin, directory_.native(),
         missing.count_steps() > 1 ? fmt::format(", and {} more are missing", missing.count_steps() - 1) : "");
     if (!has_absent_hosts) throw input::AgreedError(StatusCode::kUnavailable, description);
+    context.network.remember_set(*state_, record);
     context.wait_for_recovery(description, wait_deadline_);
   }
 

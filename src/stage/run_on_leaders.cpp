@@ -67,6 +67,7 @@ LeaderResult run_on_leaders(Communicator& communicator, const LeaderOptions& opt
     program.end_function(error.status());
     throw;
   }
+  if (!options.scratch_directory.empty()) input::get_host_network(communicator)->forget_sets(options.scratch_directory);
   if (!encoded.set || own_set) return {std::move(encoded.summary), std::move(own_set)};
   const ReturnedSet& set = *encoded.set;
   auto state = std::make_shared<input::DataSetState>(input::SetOptions{{options.directory},

@@ -447,6 +447,9 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
   state_.get_remote()->outdate_placement();
   log_->synchronize(context);
   bool has_running_tasks = open_directories(context);
+  if (options_.is_durable && !is_shared_ && !is_committed_) {
+    context.rounds.get_needs().require_machines(count_required_copies(layout));
+  }
   open_store(layout);
   server_ = context.network.serve_set(state_, layout);
   locate_copies(context);

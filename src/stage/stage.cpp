@@ -8,6 +8,7 @@
 #include "context/loop_state.hpp"
 #include "context/relocatable_scope.hpp"
 #include "context/supervised_scope.hpp"
+#include "input/drain_check.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/recovery/attempts.hpp"
@@ -94,10 +95,9 @@ class StageRunner {
     try {
       if (description_.check_arguments) description_.check_arguments();
       result_ = attempt_(rounds_, *network_);
-    } catch (const input::DrainRequest&) {
+    } catch (const input::DrainRequest& request) {
       is_in_attempt_ = false;
-      input::prepare_drain(communicator_);
-      if (const auto& copy_output = detail::get_loop_state(communicator_).copy_draining_output) copy_output();
+      input::answer_drain(communicator_, request.terms);
       return false;
     } catch (const input::AgreedError& error) {
       agreed_message_ = error.status().message();
@@ -229,6 +229,12 @@ std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions&
           fmt::format("ranks have moved to hosts that may lack the input of the stage \"{}\"; if it gives the same "
                       "result on any hosts, set is_relocatable, and otherwise pass --takeover-after never",
                       options.stage));
+    }
+    // The attempt does not answer a drain, so the drain ends its epoch. A relocatable stage without any data set may
+    // precede the opening of the job's input, so it leaves the answer to a later one.
+    if (communicator.get_recovery_count() > 0 && (network.has_any_rank_sets() || !options.is_relocatable)) {
+      rounds.get_needs().mark_known();
+      rounds.run_round();
     }
     return loop::broadcast_fields(communicator, attempt(), 0);
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "rankscan/recovery.hpp"
+#include "stage/stage.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::stage {
@@ -15,6 +16,18 @@ using input::LeaderContext;
 // Between two questions for the localities, while the remaining tasks are unavailable.
 constexpr int kStalledIntervalCount = 10;
 constexpr std::chrono::milliseconds kInitialCallTime{2};
+
+input::NeedsReport::TaskList describe_task_list(const std::string& stage, std::span<const Task> tasks,
+                                                std::span<const LocalityRun> localities, bool follows_data_set) {
+  input::PartitionSet available_tasks;
+  std::uint64_t begin_index = 0;
+  for (const LocalityRun& run : localities) {
+    if (run.locality != TaskLocality::kUnavailable) available_tasks.insert({begin_index, run.end_index});
+    begin_index = run.end_index;
+  }
+  return {std::hash<std::string>()(stage) + hash_task_names(tasks), tasks.size(), input::list_ranges(available_tasks),
+          follows_data_set};
+}
 
 }  // namespace
 
@@ -52,12 +65,17 @@ TaskOffer TaskRunner::make_offer(const LeaderContext& context) {
   localities_ = std::async(std::launch::async, [this, resources, previous = std::move(localities_)] {
     input::enter_host_thread(resources);
     if (previous.valid()) previous.wait();
-    return list_localities();
+    const std::uint64_t query_count = input::count_locality_queries();
+    std::vector<LocalityRun> localities = list_localities();
+    follows_data_set_ = input::count_locality_queries() != query_count;
+    return localities;
   });
   while (localities_.wait_for(input::kLeaderPollInterval) != std::future_status::ready) {
     context.group.throw_if_cancelled();
   }
   offer.localities = localities_.get();
+  context.rounds.get_needs().add_task_list(
+      describe_task_list(options_.stage, tasks_, offer.localities, follows_data_set_));
   return offer;
 }
 
@@ -143,6 +161,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
   service_time_ = Clock::now();
   const std::shared_ptr<TaskCoordinator> coordinator = begin_service(context);
   std::optional<TaskOffer> offer = make_offer(context);
+  context.rounds.get_needs().mark_known();
   TaskPool& pool = pool_.value();
   std::chrono::nanoseconds call_time = kInitialCallTime;
   bool has_last_message = false;

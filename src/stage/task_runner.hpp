@@ -53,6 +53,7 @@ class TaskRunner {
   Clock::time_point next_progress_time_;
   std::vector<HostStatistics> host_statistics_;
   std::optional<Nanoseconds> wait_deadline_;
+  bool follows_data_set_ = false;  // Valid once localities_ is ready.
   std::future<std::vector<LocalityRun>> localities_;
   std::future<std::string> commit_;  // An error message, or none.
   std::optional<TaskPool> pool_;

@@ -123,6 +123,10 @@ class OutputStore {
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
   // True if no output can be saved in this epoch, but could be if idle or returning hosts got ranks.
   [[nodiscard]] bool needs_machines() const { return !replicator_.has_enough_machines() && can_gain_machines(); }
+  // The machines that must store each range. It is 0 for a shared directory.
+  [[nodiscard]] std::uint32_t count_required_machines() const {
+    return replicator_.get_layout().has_shared_directory() ? 0 : replicator_.get_copy_count();
+  }
   [[nodiscard]] std::uint64_t get_run_id() const noexcept { return manifest_.run_id; }
   // After the commit, which proves that the output is on them: the disk of each node.
   [[nodiscard]] const std::vector<StorageHost>& get_disks() const noexcept { return replicator_.get_disks(); }

@@ -18,7 +18,6 @@ constexpr pid_t kSucceeded = -2;
 struct HostMemory::Header {
   std::atomic<std::size_t> current_slot;
   std::array<std::size_t, 2> state_bytes;
-  std::atomic<std::uint64_t> output_generation;  // Twice the generation, plus 1 if the host has committed output.
   std::atomic<int> open_pipe_count;
   std::atomic<bool> is_declared_complete;
   std::atomic<bool> are_ranks_signalled;
@@ -137,13 +136,6 @@ std::set<pid_t> HostMemory::list_connected_processes() const {
 }
 
 std::atomic<bool>& HostMemory::get_signal_flag() const { return get_header().are_ranks_signalled; }
-
-void HostMemory::record_committed_output(std::uint64_t generation, bool has_output) const {
-  std::atomic<std::uint64_t>& recorded = get_header().output_generation;
-  recorded = std::max(recorded.load(), 2 * generation + (has_output ? 1 : 0));
-}
-
-bool HostMemory::has_committed_output() const { return get_header().output_generation % 2 == 1; }
 
 std::atomic<int>& HostMemory::get_open_pipe_count() const { return get_header().open_pipe_count; }
 

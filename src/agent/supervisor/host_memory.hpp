@@ -45,11 +45,6 @@ class HostMemory {
   [[nodiscard]] std::optional<pid_t> find_connected_process(int rank) const;
   [[nodiscard]] std::set<pid_t> list_connected_processes() const;
 
-  // Whether a copy set of that membership has this launcher. The stored state may be older than what the ranks know,
-  // and a restarted agent begins with it, so the greatest `generation` counts.
-  void record_committed_output(std::uint64_t generation, bool has_output) const;
-  [[nodiscard]] bool has_committed_output() const;
-
   // The pipes of ranks that the agent has not yet relayed to their end.
   [[nodiscard]] std::atomic<int>& get_open_pipe_count() const;
   // Set once a rank of this host has declared the job complete.

@@ -31,22 +31,27 @@ void JobStatus::report_once_despite_signal(std::uint64_t identifier, std::string
 void JobStatus::record_termination(const protocol::TerminationReason& termination) {
   if (termination.exit_status != 0 && agreed_status_ != EXIT_SUCCESS &&
       store_first_value(failure_status_, termination.exit_status) && termination_signal_ == 0) {
+    printed_failure_hash_ = std::hash<std::string>()(termination.message);
     print_diagnostic("the job failed: " + termination.message);
   }
 }
 
 void JobStatus::record_local_failure(const std::string& message) {
   store_first_value(failure_status_, EXIT_FAILURE);
-  if (!has_local_failure_.exchange(true)) print_diagnostic("the job failed: " + message);
+  if (has_local_failure_.exchange(true)) return;
+  printed_failure_hash_ = std::hash<std::string>()(message);
+  print_diagnostic("the job failed: " + message);
 }
 
 void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
   constexpr int kMaxExitStatus = 255;
   const int exit_status = outcome.is_complete() ? EXIT_SUCCESS : std::clamp(outcome.exit_status, 1, kMaxExitStatus);
   if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, exit_status});
+  const std::uint64_t printed_hash = printed_failure_hash_;
+  const bool has_printed_other_failure = printed_hash != 0 && printed_hash != std::hash<std::string>()(outcome.message);
   const int previous_status = agreed_status_.exchange(exit_status);
   if (previous_status == kNoOutcome && outcome.kind == protocol::OutcomeKind::kFailed &&
-      failure_status_ != exit_status) {
+      (failure_status_ != exit_status || has_printed_other_failure)) {
     print_diagnostic("error: the first failure was another: " + outcome.message);
   }
   RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == exit_status);
@@ -66,8 +71,8 @@ void JobStatus::record_relocation(Relocation relocation) {
   }
 }
 
-void JobStatus::record_drain() {
-  is_drained_ = true;
+void JobStatus::record_departure(bool is_drained) {
+  is_drained_ = is_drained;
   record_termination_signal(SIGTERM);
 }
 
@@ -76,7 +81,9 @@ protocol::LauncherResult JobStatus::get_result() const {
           .failure_status = failure_status_,
           .termination_signal = termination_signal_,
           .has_local_failure = has_local_failure_,
-          .is_drained = is_drained_};
+          .is_drained = is_drained_,
+          .is_drain_refused = is_drain_refused_,
+          .has_joined_job = has_joined_job_};
 }
 
 }  // namespace rankscan::agent

@@ -36,8 +36,10 @@ class JobStatus {
   void record_agreed_outcome(const protocol::JobOutcome& outcome);
   // A signal, or a stop of the job, is ending all agents of this machine. Later failures are not printed.
   void record_termination_signal(int signal);
-  // With --nodes: the job has agreed to continue without this host.
-  void record_drain();
+  // The next three are for --nodes. See LauncherResult.
+  void record_departure(bool is_drained);
+  void record_refused_drain() { is_drain_refused_ = true; }
+  void record_membership() { has_joined_job_ = true; }
 
   void record_agent_activity(int agent_index, AgentActivity activity) { agent_activities_.at(agent_index) = activity; }
   // Resets kRunning, so that the next call shows whether the agent has run since this one.
@@ -71,9 +73,12 @@ class JobStatus {
   std::atomic<Relocation> relocation_ = Relocation::kUnknown;
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
+  std::atomic<std::uint64_t> printed_failure_hash_ = 0;  // Of its message, or 0.
   std::atomic<int> termination_signal_ = 0;
   std::atomic<bool> has_local_failure_ = false;
   std::atomic<bool> is_drained_ = false;
+  std::atomic<bool> is_drain_refused_ = false;
+  std::atomic<bool> has_joined_job_ = false;
 };
 
 }  // namespace rankscan::agent

@@ -38,10 +38,10 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
     context_.memory.get_completion_flag() = true;
     termination_.on_declaration(read_result_summary());
   };
-  options.on_membership = [this, launcher_id = options.launcher_id](const protocol::Membership& membership) {
-    context_.memory.record_committed_output(membership.version.generation,
-                                            membership.outputs.has_launcher(launcher_id));
-  };
+  if (job_.node_count > 0) {
+    if (options.durable_state.membership) job_status_.record_membership();
+    options.on_membership = [this](const protocol::Membership& /*membership*/) { job_status_.record_membership(); };
+  }
   return options;
 }
 
@@ -157,9 +157,10 @@ void Supervisor::print_warning(const std::string& message) {
 }
 
 void Supervisor::record_exit(const protocol::HostExit& exit) {
-  if (exit.cause == protocol::ExitCause::kDrain) {
+  if (exit.is_drain_refused && job_.virtual_node_count == 0) job_status_.record_refused_drain();
+  if (exit.cause == protocol::ExitCause::kDrain || exit.cause == protocol::ExitCause::kUnreleasedDrain) {
     print_diagnostic(exit.outcome.message);
-    if (job_.virtual_node_count == 0) job_status_.record_drain();
+    if (job_.virtual_node_count == 0) job_status_.record_departure(exit.cause == protocol::ExitCause::kDrain);
   } else if (exit.cause == protocol::ExitCause::kFailure) {
     job_status_.record_termination({exit.outcome.message, exit.outcome.exit_status});
   } else if (exit.outcome.kind == protocol::OutcomeKind::kStopped) {
@@ -167,7 +168,11 @@ void Supervisor::record_exit(const protocol::HostExit& exit) {
                                     ? "the job was stopped before it was complete"
                                     : fmt::format("the agent of host {} received SIG{}, and ended its ranks",
                                                   agent_.get_host_id(), ::sigabbrev_np(exit.signal));
-    job_status_.report_once(std::hash<std::string>()(message), message);
+    // Without the outcome, the launcher says that the job may still run.
+    if (exit.signal != 0 || exit.cause == protocol::ExitCause::kAgreedOutcome ||
+        !job_status_.get_result().has_joined_job) {
+      job_status_.report_once(std::hash<std::string>()(message), message);
+    }
     job_status_.record_termination_signal(exit.signal == 0 ? SIGTERM : exit.signal);
   }
 }

@@ -3,14 +3,18 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 #include <thread>
 
 #include "base/duration.hpp"
 #include "context/loop_state.hpp"
+#include "input/drain_check.hpp"
+#include "input/host_network.hpp"
 #include "input/local_cells.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/output/output_report.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::loop {
@@ -56,6 +60,8 @@ Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step)
 }
 
 bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps) {
+  if (agree_on_repeated_drain()) return false;
+  input::get_host_network(context_.communicator)->set_output_copy_count(count_required_machines());
   if (!context_.store) return true;
   if (machine_signal_ && wait_for_halt_request(result)) return false;
   while (true) {
@@ -77,9 +83,20 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
   return true;
 }
 
+// A drain that on_finish has not answered ends the epoch, and the next attempt has no step in which to see the request.
+bool LoopOutput::agree_on_repeated_drain() {
+  Communicator& communicator = context_.communicator;
+  if (communicator.get_recovery_count() == 0) return false;
+  std::array request{static_cast<int>(communicator.poll_job_request())};
+  communicator.all_reduce(request, request, make_max_operator<int>()).throw_if_failed();
+  if (static_cast<JobRequest>(request[0]) != JobRequest::kDrain) return false;
+  context_.halt_request = std::max(context_.halt_request, JobRequest::kDrain);
+  return true;
+}
+
 // The job gives ranks to a host that joins, for which it halts the loop. Returns false if none has joined in time.
 bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
-  save(result);
+  save_checkpoint(result);
   const std::chrono::nanoseconds timeout = context_.options.output.io_timeout;
   if (context_.communicator.rank() == 0) {
     print_diagnostic(
@@ -100,6 +117,15 @@ bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
 bool LoopOutput::validate_commit(bool is_final) { return !context_.store || try_commit({}, is_final).is_empty(); }
 
 void LoopOutput::save(const Snapshot& state) {
+  const input::OutputHandover output{count_required_machines(), [&] { save_checkpoint(state); }};
+  if (!input::answer_pending_drain(context_.communicator, output)) save_checkpoint(state);
+}
+
+int LoopOutput::count_required_machines() const {
+  return context_.store ? static_cast<int>(context_.store->count_required_machines()) : 0;
+}
+
+void LoopOutput::save_checkpoint(const Snapshot& state) {
   if (!context_.store) return;
   const bool is_saved = context_.store->save(make_checkpoint(*context_.store, state));
   context_.record_missing_output(context_.store->get_missing_output());

@@ -1,4 +1,4 @@
-// The output directory of one loop on one rank. Without a directory, every method returns at once.
+// The output directory of one loop on one rank. Without a directory, the methods only answer drains.
 #pragma once
 
 #include <functional>
@@ -27,7 +27,7 @@ class LoopOutput {
   // After commit(): replaces the copies that are lost or on draining hosts. Returns false if some output has none.
   // Unless `is_final` is set, the job expects a further call, or another attempt.
   bool validate_commit(bool is_final);
-  // Saves the state of a loop that halts.
+  // Saves the state of a loop that halts, and answers a drain.
   void save(const Snapshot& state);
 
   // Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
@@ -35,6 +35,9 @@ class LoopOutput {
   bool report_disk_failure();
 
  private:
+  void save_checkpoint(const Snapshot& state);
+  [[nodiscard]] int count_required_machines() const;
+  bool agree_on_repeated_drain();
   bool wait_for_halt_request(const Snapshot& result);
   storage::StepRange try_commit(storage::Checkpoint checkpoint, bool is_final);
   void record_saved_step_count(std::uint64_t step_count);

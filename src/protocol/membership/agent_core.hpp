@@ -63,6 +63,7 @@ class AgentCore {
   [[nodiscard]] bool is_stopping_alone() const { return tracker_.is_stopping_alone(); }
   // After request_drain: the host has no ranks, and may exit.
   [[nodiscard]] bool is_drained() const { return tracker_.is_drained(); }
+  [[nodiscard]] const ReleaseTracker& get_release() const { return tracker_.get_release(); }
   // Another member of one of its subgroups waits in recover(), which this rank has not called.
   [[nodiscard]] bool is_blocking_subgroup(int job_rank) const;
   // Since it last asked for an epoch, the rank has closed a subgroup whose epoch had failed, was lost to one, or was

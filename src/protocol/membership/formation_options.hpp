@@ -54,6 +54,8 @@ struct FormationOptions {
   std::vector<std::optional<Address>> rendezvous_addresses;
   // A checkpoint needs an epoch, so a stop waits this long for a recovery to make progress.
   Nanoseconds stop_recovery_timeout_ns = 4'000'000'000;
+  // A drain waits this long for the ranks' statement that the job can finish without the host.
+  Nanoseconds release_timeout_ns = 15'000'000'000;
   // --recover-timeout: the replacement of a complete host waits this long for the result of a silent host.
   Nanoseconds result_timeout_ns = 0;
 

@@ -75,6 +75,7 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
 void ConditionTracker::observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator) {
   const EpochDriver* const epoch = communicator.get_epoch();
   has_had_subgroup_ |= condition_.is_draining && communicator_id != 0 && epoch != nullptr && !epoch->get_decision();
+  if (communicator_id != 0 && epoch != nullptr) release_.observe_subgroup(*epoch);
   const Membership* const membership =
       epoch != nullptr ? communicator.get_epoch_membership() : communicator.get_formation().get_membership().get();
   if (membership == nullptr || membership->get_job_epoch_id() != epoch_id_) return;
@@ -104,8 +105,8 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   }
   condition_.has_failed_disk = is_disk_blocked_ || has_signal(job, LoopSignal::kDiskFailure);
   condition_.speed = requester_.get_report();
-  // Ranks move only after the epoch has ended, so the coordinator sees this request before it can complete the drain.
-  condition_.is_stop_requested |= !condition_.is_epoch_running && has_signal(job, LoopSignal::kNeedsDrainingHosts);
+  release_.update_condition(job, is_epoch_current_,
+                            has_reached(add_duration(request_time_, options_.release_timeout_ns)), condition_);
   update_action(job);
   update_departure(job);
   probe_links(job);
@@ -178,11 +179,18 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   // Through a running epoch, the ranks of a host that stops alone would pass that stop to all others.
   if (epoch != nullptr && action_ != JobAction::kNone && (!is_stopping_alone_ || epoch->is_frozen())) {
     epoch->publish_action(action_);
+  } else if (epoch != nullptr && !is_stopping_alone_ && release_.should_repeat_request()) {
+    epoch->publish_action(JobAction::kDrain);
   }
   if (is_stopping_alone_) {
     should_fail_epochs_ = true;
   } else if (drain_time_ == kNever || epoch == nullptr) {
     should_fail_epochs_ = false;
+  } else if (directive.is_release_pending && directive.evicted_host_ids.empty()) {
+    // A stage or a loop that has not begun to answer does so at the start of the next epoch.
+    should_fail_epochs_ = condition_.is_draining && condition_.is_in_loop && !release_.should_repeat_request() &&
+                          condition_.release.state == ReleaseState::kUnknown &&
+                          (!epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs));
   } else if (!directive.draining_host_ids.empty()) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);
   } else {
@@ -198,9 +206,11 @@ void ConditionTracker::update_departure(const HostedCommunicator& job) {
   const Formation& formation = job.get_formation();
   vacancy_time_ = condition_.is_draining && formation.is_spare() ? std::min(vacancy_time_, now_) : kNever;
   if (vacancy_time_ == kNever || is_drained_) return;
-  // The job needs this host's output, so the host stays for the stop. A new membership clears the directive, so the
-  // timeout restarts.
-  if (std::ranges::binary_search(formation.get_directive().draining_host_ids, formation.get_self().host_id)) {
+  has_had_quorum_ |= formation.has_had_quorum(now_, 0);
+  // The job needs this host's output, so the host stays for the stop, or it may need its input. A new membership clears
+  // the directive, so the timeout restarts.
+  if (!release_.has_idle_wait_expired() &&
+      std::ranges::binary_search(formation.get_directive().draining_host_ids, formation.get_self().host_id)) {
     vacancy_time_ = kNever;
     return;
   }
@@ -214,6 +224,7 @@ void ConditionTracker::update_departure(const HostedCommunicator& job) {
       (is_unlisted && confirmed_version_ == version_ && has_reached(request_time_ + options_.get_max_poll_interval()) &&
        has_reached(vacancy_time_ + vote_duration_ns)) ||
       has_reached(vacancy_time_ + kDepartureTimeoutNs);
+  if (is_drained_) release_.record_departure(has_had_quorum_ || (is_unlisted && confirmed_version_ == version_));
 }
 
 void ConditionTracker::probe_links(const HostedCommunicator& job) {

@@ -4,6 +4,7 @@
 
 #include "protocol/membership/hosted_communicator.hpp"
 #include "protocol/policy/move_requester.hpp"
+#include "protocol/policy/release_tracker.hpp"
 
 namespace rankscan::protocol {
 
@@ -34,6 +35,7 @@ class ConditionTracker {
   // True once the ranks' time to leave the epoch by themselves has passed.
   [[nodiscard]] bool should_fail_epochs() const { return should_fail_epochs_; }
   [[nodiscard]] bool is_drained() const { return is_drained_; }
+  [[nodiscard]] const ReleaseTracker& get_release() const { return release_; }
 
  private:
   void observe_membership(const HostedCommunicator& job);
@@ -61,8 +63,10 @@ class ConditionTracker {
   Nanoseconds vacancy_time_ = kNever;    // Since when this host is draining and has no ranks.
   MembershipVersion confirmed_version_;  // The newest that another host with ranks is known to have.
   bool is_drained_ = false;
+  bool has_had_quorum_ = false;    // Since the drain began.
   bool has_had_subgroup_ = false;  // An undecided one, since the drain began.
 
+  ReleaseTracker release_;
   MoveRequester requester_;
   bool is_disk_blocked_ = false;
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
+#include "context/host_release.hpp"
 #include "context/relocation.hpp"
 #include "protocol/policy/policy_state.hpp"
 
@@ -80,14 +81,23 @@ struct HostCondition {
   Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
   std::vector<OverdueHost> overdue_hosts;  // See supervise_epoch.
+  bool has_data_sets = false;              // A rank of this agent has had one.
+  // These four are of the host's latest epoch. See LoopSignal.
+  bool is_in_stage = false;
+  bool is_in_loop = false;  // Or in a stage.
+  bool needs_idle_hosts = false;
+  HostRelease release;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
   [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.relocation, self.speed,
-                    self.overdue_hosts);
+    return std::tuple_cat(
+        std::tuple(pack_flags(self.is_draining, self.is_stop_requested, self.is_epoch_running, self.has_timed_out),
+                   pack_flags(self.has_failed_disk, self.has_data_sets, self.is_in_stage, self.is_in_loop,
+                              self.needs_idle_hosts),
+                   OmittedIfDefault(self.release)),
+        std::tie(self.crash_count, self.unreachable_peers, self.relocation, self.speed, self.overdue_hosts));
   }
 };
 
@@ -105,11 +115,17 @@ struct JobDirective {
   bool should_probe_links = false;     // Every rank has left the epoch, so the agents may use its sockets.
   std::vector<int> evicted_host_ids;   // Ascending. With kDrain: the faulty hosts, for whose ranks nobody waits long.
   bool is_recovery_abandoned = false;  // With kStop: no further epoch will form, so no checkpoint can be saved.
+  bool is_release_pending = false;     // The draining hosts keep their ranks until those have released them.
+  bool needs_draining_hosts = false;   // With kStop: they have the last copy of some output.
+  bool may_need_idle_hosts = false;    // An idle host is draining, and may have input that no other host has.
 
   bool operator==(const JobDirective&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.action, self.should_probe_links, self.is_recovery_abandoned),
-                          std::tuple(Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
+    return std::tuple_cat(
+        std::tie(self.action),
+        std::tuple(pack_flags(self.should_probe_links, self.is_recovery_abandoned, self.is_release_pending,
+                              self.needs_draining_hosts, self.may_need_idle_hosts),
+                   Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
   }
 };
 

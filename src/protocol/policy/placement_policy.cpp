@@ -1,9 +1,11 @@
 #include "protocol/policy/placement_policy.hpp"
 
 #include "base/assert.hpp"
+#include "base/index_ranges.hpp"
 #include "protocol/policy/link_cover.hpp"
 #include "protocol/policy/link_prober.hpp"
 #include "protocol/policy/move_rules.hpp"
+#include "protocol/policy/release_rule.hpp"
 #include "protocol/view_change/overlay.hpp"
 
 namespace rankscan::protocol {
@@ -43,6 +45,17 @@ bool would_drain_prevent_eviction(const Membership& current, const PolicyState& 
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) leaving_ids.insert(eviction.host_id);
   return !evict_hosts(current, state, poll_result, leaving_ids, EvictionReason::kDrain);
+}
+
+// A draining idle host stays while the directive names it.
+void retain_idle_hosts(const PollResult& poll_result, JobDirective& directive) {
+  if (can_release_idle_hosts(poll_result)) return;
+  for (const HostResponse* spare : poll_result.spares) {
+    if (!spare->state.condition.is_draining) continue;
+    directive.draining_host_ids.push_back(spare->peer.host_id);
+    directive.may_need_idle_hosts = true;
+  }
+  directive.draining_host_ids = normalize_indices(directive.draining_host_ids);
 }
 
 // Without --takeover-after, only a --start-timeout asks for a move, and that option sets needs_node_majority.
@@ -115,6 +128,9 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const PollResult&
       is_epoch_deferred = decide_quarantine(poll_result, decision) || decide_links(poll_result, decision);
     }
   }
+  decision.directive.needs_draining_hosts = needs_draining_hosts_;
+  if (has_quorum && stop_time_ == kNever && !poll_result.is_terminated)
+    retain_idle_hosts(poll_result, decision.directive);
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !poll_result.is_terminated));
   if (decision.placement) decision.placement->has_unrequested_moves |= is_move_unrequested(membership_, poll_result);
   if (!is_epoch_deferred && !decision.placement && poll_result.silent_hosts.empty()) {
@@ -180,19 +196,27 @@ bool PlacementPolicy::decide_drain(const PollResult& poll_result, PolicyDecision
       return true;
     }
     stop_time_ = now_;
+    needs_draining_hosts_ = !is_stop_certain && !is_output_kept;
     return false;
   }
+  const ReleaseVerdict verdict = evaluate_release(*placement, poll_result, !new_incarnations_.empty());
+  if (verdict == ReleaseVerdict::kTooFewHosts) stop_time_ = now_;
+  if (verdict == ReleaseVerdict::kPending) {
+    decision.directive.is_release_pending = true;
+    if (is_epoch_running(poll_result)) decision.directive.action = JobAction::kDrain;
+  }
+  if (verdict != ReleaseVerdict::kGranted) return false;
   direct_move(poll_result, std::move(*placement), decision);
   return true;
 }
 
 bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision& decision) {
   if (poll_result.is_terminated) return false;
-  // A stop makes no optional move, but cannot save its checkpoint while a host with a failed disk has ranks.
-  const bool is_stopping = stop_time_ != kNever;
+  // A stop or a drain makes no optional move, but cannot save its state while a host with a failed disk has ranks.
+  const bool may_choose = stop_time_ == kNever && draining_ids_.empty();
   std::optional<Membership> placement = evict_failed_disks(membership_, state_, poll_result);
-  if (!placement && !is_stopping) placement = evict_slow_hosts(membership_, state_, poll_result);
-  if (!placement && !is_stopping) placement = rebalance_ranks(membership_, state_, poll_result);
+  if (!placement && may_choose) placement = evict_slow_hosts(membership_, state_, poll_result);
+  if (!placement && may_choose) placement = rebalance_ranks(membership_, state_, poll_result);
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) {
     decision.directive.evicted_host_ids.push_back(eviction.host_id);

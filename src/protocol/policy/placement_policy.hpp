@@ -27,7 +27,7 @@ class PlacementPolicy {
 
  private:
   void observe_hosts(const PollResult& poll_result);
-  // Each of these five returns true if no epoch may begin yet.
+  // Each of these five returns true if no epoch may begin yet. A drain without a release needs the next epoch.
   bool decide_drain(const PollResult& poll_result, PolicyDecision& decision);
   bool decide_stop(const PollResult& poll_result, PolicyDecision& decision);
   bool decide_move(const PollResult& poll_result, PolicyDecision& decision);
@@ -49,6 +49,7 @@ class PlacementPolicy {
   std::map<int, std::set<std::uint64_t>> new_incarnations_;  // By host identifier: those that the membership lacks.
   std::map<int, Nanoseconds> earlier_silences_;  // Membership::policy's silent hosts that have not responded since.
   std::set<int> draining_ids_;
+  bool needs_draining_hosts_ = false;        // See JobDirective.
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
   Nanoseconds last_request_time_ = kNever;
   Nanoseconds drain_wait_time_ = kNever;  // When the epoch ended for the drain.

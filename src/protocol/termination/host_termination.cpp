@@ -309,7 +309,12 @@ Nanoseconds HostTermination::get_outcome_deadline() const {
 
 HostExit HostTermination::make_exit() const {
   if (std::optional<JobOutcome> outcome = job_.get_outcome()) {
-    return {ExitCause::kAgreedOutcome, std::move(*outcome), signal_};
+    return {ExitCause::kAgreedOutcome, std::move(*outcome), signal_, core_.get_release().is_refused()};
+  }
+  if (core_.is_drained() && core_.get_release().is_unreleased()) {
+    const std::string message =
+        fmt::format("host {} has left the job without a release", formation_.get_self().host_id);
+    return {ExitCause::kUnreleasedDrain, {OutcomeKind::kStopped, message, kStoppedExitStatus}, signal_};
   }
   if (core_.is_drained()) {
     const std::string message = fmt::format("host {} has drained, and has left the job", formation_.get_self().host_id);

@@ -29,15 +29,17 @@ struct TerminationOptions {
 
 enum class ExitCause : std::uint8_t {
   kAgreedOutcome,
-  kDrain,    // The job continues without this host.
-  kFailure,  // The host has not learned an outcome, as in the next case.
-  kSignal,   // Or a stop.
+  kDrain,            // The job continues without this host.
+  kUnreleasedDrain,  // The same, but it may need data that only this host has.
+  kFailure,          // The host has not learned an outcome, as in the next case.
+  kSignal,           // Or a stop.
 };
 
 struct HostExit {
   ExitCause cause = ExitCause::kFailure;
-  JobOutcome outcome;  // Complete only with kAgreedOutcome.
-  int signal = 0;      // The termination signal that this agent has received, or 0.
+  JobOutcome outcome;             // Complete only with kAgreedOutcome.
+  int signal = 0;                 // The termination signal that this agent has received, or 0.
+  bool is_drain_refused = false;  // See LauncherResult.
 };
 
 class HostTermination {

@@ -5,26 +5,32 @@
 #include <cstdlib>
 #include <optional>
 
+#include "protocol/termination/job_outcome.hpp"
+
 namespace rankscan::protocol {
 
 struct LauncherResult {
-  std::optional<int> agreed_status;   // Of the job's outcome, if an agent has learned it.
-  int failure_status = 0;             // Of the first failure that an agent has seen, or 0.
-  int termination_signal = 0;         // The first, or 0. A stop and a drain count as SIGTERM.
-  bool has_local_failure = false;     // It fails this launcher even if the job is complete.
-  bool is_drained = false;            // The job has agreed to continue without this host.
-  bool has_committed_output = false;  // The job has other launchers, and one of its copy sets has this one.
+  std::optional<int> agreed_status;  // Of the job's outcome, if an agent has learned it.
+  int failure_status = 0;            // Of the first failure that an agent has seen, or 0.
+  int termination_signal = 0;        // The first, or 0. A stop and a drain count as SIGTERM.
+  bool has_local_failure = false;    // It fails this launcher even if the job is complete.
+  bool is_drained = false;           // The job has stated that it can finish without this host.
+  bool is_drain_refused = false;     // The job has stopped because it cannot.
+  bool has_joined_job = false;       // The job may have other launchers, and this one or an earlier one was in it.
 
-  // The job may be complete with a copy that only this host has, and status 143 would let an operator discard its disk.
-  [[nodiscard]] bool has_unreleased_output() const {
-    return has_committed_output && termination_signal == SIGTERM && !agreed_status && !is_drained;
+  // Status 143 would tell the operator that the job has stopped or has released this host, and its disk with it.
+  [[nodiscard]] bool has_unconfirmed_stop() const {
+    return has_joined_job && termination_signal == SIGTERM && !agreed_status && !is_drained;
+  }
+  [[nodiscard]] bool has_stopped_for_this_host() const {
+    return is_drain_refused && agreed_status == kStoppedExitStatus;
   }
 
   // It is 0 only if the hosts have agreed that the job is complete.
   [[nodiscard]] int get_exit_status() const {
     constexpr int kSignalStatusOffset = 128;
+    if (has_unconfirmed_stop() || has_stopped_for_this_host()) return EXIT_FAILURE;
     if (agreed_status && (*agreed_status != EXIT_SUCCESS || !has_local_failure)) return *agreed_status;
-    if (has_unreleased_output()) return EXIT_FAILURE;
     if (termination_signal != 0) return kSignalStatusOffset + termination_signal;
     return failure_status != 0 ? failure_status : EXIT_FAILURE;
   }

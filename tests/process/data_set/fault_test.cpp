@@ -242,8 +242,6 @@ TEST_F(DataSetFault, ADrainingHostHandsOverItsOnlyCopies) {
 
 TEST_F(DataSetFault, AHostCanBeLostRightAfterTheDrainOfItsPartner) {
   settings_["BYTES"] = "40000";
-  // A timeout during the transfer would be a further fault: the drain then ends with the copies that exist.
-  timeout_options_ = "--timeout 5s --takeover-after 1s";
   start_job_until_gate(5, "check", 0);
   const std::vector<int> hosts = find_hosts(6);
   ::kill(hosts_.at(hosts[0])->get_pid(), SIGTERM);

@@ -162,6 +162,25 @@ TEST_F(ClusterDrain, AHostThatIsSignalledDuringATakeoverLeavesToo) {
   expect_exit_status({0, 2, 4}, 0);
 }
 
+TEST_F(ClusterDrain, TheStopCommandFailsAtAHostThatHasNotRejoinedItsJob) {
+  define_loop(3, "--takeover-after auto");
+  start_job(3);
+  // Each host stores the first membership before its vote counts in the takeover.
+  crash_machine(1);
+  ASSERT_TRUE(wait_for_log(0, "moving rank"));
+  start_machine(1);
+  ASSERT_TRUE(wait_until([&] { return read_status(1).at("is_voter") == true; }));
+  block_links({0, 1}, {2});
+  crash_machine(2);
+  start_machine(2);
+  const ProcessResult result = run_client("stop", 2);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("that job may still run"));
+  expect_exit_status({2}, 1);
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+}
+
 // The partition heals after host 2 has stopped waiting for an acknowledgement, and before the call's deadline.
 TEST_F(ClusterDrain, AHostThatStopsAloneDoesNotStopTheRunningEpoch) {
   define_replay(3, "--timeout 30s --takeover-after 1s --checkpoint-interval 50ms");
@@ -170,7 +189,7 @@ TEST_F(ClusterDrain, AHostThatStopsAloneDoesNotStopTheRunningEpoch) {
   signal_launcher(2, SIGTERM);
   std::this_thread::sleep_for(std::chrono::seconds(6));
   heal_links();
-  expect_exit_status({2}, kSigtermStatus);
+  expect_exit_status({2}, 1);
   ASSERT_TRUE(wait_for_log(0, "moving rank|the job failed"));
   ASSERT_EQ(count_matches(0, "the job failed"), 0U);
   wait_for_next_checkpoint(get_output_directory());

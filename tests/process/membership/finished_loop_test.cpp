@@ -1,6 +1,7 @@
 // Hosts leave, or lose their disks, after a loop has returned. See programs/finished_loop_rank.cpp. The simulator's
 // CommittedOutput tests have the cases that depend on timing.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <rankscan/rankscan.hpp>
@@ -220,6 +221,50 @@ INSTANTIATE_TEST_SUITE_P(Launches, FinishedLoopOnOneMachine,
                          testing::Values(Launch{"OneHost", "", ""}, Launch{"VirtualNodes", "--virtual-nodes 2", ""},
                                          Launch{"OwnMountNamespaces", "", "unshare --mount"}));
 
+// Three hosts with one rank each, as under torchrun. Host 2 has a file system of its own.
+class FinishedLoopUnderAnotherLauncher : public testing::Test {
+ protected:
+  // Runs the command `fault` once the loop has returned. Prints the hosts' exit statuses.
+  static ProcessResult run_job(const std::string& fault) {
+    constexpr const char* kScript = R"sh(
+      cd "$0" && disk="$0/2-disk" && mkdir "$disk" && mount -t tmpfs tmpfs "$disk" && "$1" keygen key >log || exit 2
+      export RANKSCAN_RENDEZVOUS=127.0.0.1:9000 RANKSCAN_KEY_FILE="$0/key" RANKSCAN_TIMEOUT=30s
+      export WORLD_SIZE=3 LOCAL_RANK=0 LOCAL_WORLD_SIZE=1 MASTER_ADDR=127.0.0.1
+      for host in 0 1 2; do
+        (XDG_STATE_HOME="$0/$host" RANK=$host GROUP_RANK=$host "$2" "$0/gate" >>log; printf '%s ' $? >status$host) &
+      done
+      while [ "$(grep -c 'has returned' log)" != 3 ] && [ ! -e status2 ]; do sleep 0.01; done
+      {} || exit 2
+      mkdir gate; wait; cat status0 status1 status2)sh";
+    const TemporaryDirectory directory;
+    return Subprocess(make_isolated_command(
+                          "true", {"sh", "-c", fmt::format(kScript, fault), directory.get_path(),
+                                   make_rankscan_command("run").front(), get_program_path("finished_loop_rank")}))
+        .wait();
+  }
+
+  static constexpr const char* kReplaceDisk = R"(umount --lazy "$disk" && mount -t tmpfs tmpfs "$disk")";
+};
+
+TEST_F(FinishedLoopUnderAnotherLauncher, AReplacedDiskFailsTheRankOfItsHost) {
+  const ProcessResult result = run_job(kReplaceDisk);
+  EXPECT_THAT(result.standard_output, testing::EndsWith(" 1 ")) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("file system with 'first' was unmounted or replaced"));
+}
+
+TEST_F(FinishedLoopUnderAnotherLauncher, TheProgramMayDeleteItsOutput) {
+  const ProcessResult result = run_job(R"(rm -r "$disk/first")");
+  EXPECT_EQ(result.standard_output, "0 0 0 ") << result;
+}
+
+using KnownIssueReplacedDisk = FinishedLoopUnderAnotherLauncher;
+
+// Each rank exits by itself, so only the launcher's status covers all hosts.
+TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
+  const std::string statuses = run_job(kReplaceDisk).standard_output;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(statuses, "1 1 1 "), "0 0 1 ");
+}
+
 TEST_F(ClusterFinishedLoop, ItsOutputSurvivesAHostThatDiesInTheFinalBarrierBeforeADeclaration) {
   start_program(3, {"declare", "finish"}, "--timeout 2s");
   for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "on_finish has begun", 2));
@@ -270,10 +315,9 @@ TEST_F(ClusterFinishedLoop, ASubgroupsOutputSurvivesTheCrashOfAnotherHostBeforeA
   expect_all_records({1, 2}, "first", 4);
 }
 
-// No recovery follows, and both hosts keep their state directories. Their new ranks cannot connect. If those exited,
-// their failure could precede the declaration, and a launcher prints only its first failure.
+// No recovery follows, and both hosts keep their state directories. Their new ranks cannot connect, and fail.
 TEST_F(ClusterFinishedLoop, ARebootOfBothHostsOfACopySetFailsTheJob) {
-  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare", "linger"}));
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare"}));
   for (const int machine : {1, 2}) {
     destroy_machines({machine});
     start_machine(machine);
@@ -290,7 +334,8 @@ TEST_F(ClusterFinishedLoop, ADrainOfTheLastCopyStopsTheJob) {
   expect_exit_status({4}, kSigtermStatus);
   ASSERT_TRUE(wait_for_log(0, "waiting on 4 hosts"));
   signal_launcher(3, SIGTERM);
-  expect_exit_status({0, 1, 2, 3}, kSigtermStatus);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+  expect_exit_status({3}, 1);
   expect_all_records({3}, "first", 4);
 }
 

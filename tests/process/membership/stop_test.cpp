@@ -23,7 +23,11 @@ TEST_F(ClusterStop, TheCommandFailsIfItsHostIsCutOffAndTheJobContinues) {
   EXPECT_THAT(result.standard_error, HasSubstr("the job may still run"));
   wait_for_next_checkpoint(get_output_directory());
   EXPECT_EQ(run_client("stop", 0).exit_status, 0);
-  expect_exit_status({0, 1, 2}, kSigtermStatus);
+  expect_exit_status({0, 1}, kSigtermStatus);
+  const ProcessResult isolated_result = wait_for_exit(2);
+  EXPECT_EQ(isolated_result.exit_status, 1);
+  EXPECT_THAT(isolated_result.standard_error, HasSubstr("the job may still run"));
+  EXPECT_THAT(isolated_result.standard_error, testing::Not(HasSubstr("the job was stopped before")));
 }
 
 TEST_F(ClusterStop, TheCommandStopsTheJobAlthoughItsFirstAddressIsInNoJob) {

@@ -204,7 +204,7 @@ TEST_F(RemoteShards, ADrainStopsTheJobIfNoOtherHostCanStoreTheOnlyCopies) {
   ::kill(hosts_.at(0)->get_pid(), SIGTERM);
   for (const auto& [host, process] : hosts_) {
     const ProcessResult result = process->wait();
-    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+    EXPECT_EQ(result.exit_status, host == 0 ? 1 : 128 + SIGTERM) << result;
     EXPECT_THAT(result.standard_error, HasSubstr("only draining hosts have some partitions"));
     EXPECT_THAT(result.standard_error, Not(HasSubstr("has drained")));
   }

@@ -288,7 +288,8 @@ TEST(CommittedOutput, ADrainOfTheLastHostOfACopySetStopsTheJob) {
   ASSERT_TRUE(job.run_until_step());
   job.drain_host(4);
   job.run_for(kShortTimeoutNs);
-  job.expect_exit_status({0, 1, 2, 3, 4}, kTerminatedStatus);
+  job.expect_exit_status({0, 1, 2, 3}, kTerminatedStatus);
+  job.expect_exit_status({4}, 1);
 }
 
 TEST(CommittedOutput, AMaintainedCopySetMayDrainButMustBeReplaced) {
@@ -312,7 +313,8 @@ TEST(CommittedOutput, ADrainOfAnIdleHostWithTheLastCopyStopsTheJob) {
   ASSERT_EQ(job.get_host(4).get_rank_count(), 0);
   job.drain_host(4);
   job.run_for(kShortTimeoutNs);
-  job.expect_exit_status({0, 1, 2, 3, 4}, kTerminatedStatus);
+  job.expect_exit_status({0, 1, 2, 3}, kTerminatedStatus);
+  job.expect_exit_status({4}, 1);
 }
 
 TEST(CommittedOutput, FrequentReportsDoNotStarveADrain) {

@@ -119,6 +119,23 @@ TEST(IdleHosts, ADrainingHostLeaves) {
   EXPECT_TRUE(job.run_to_end());
 }
 
+TEST(IdleHosts, ADrainingSpareReportsADrainOnlyIfTheJobCanDoWithoutIt) {
+  for (const bool is_wait_over : {true, false}) {
+    StageJob job(3, Relocation::kAllowed, 3);
+    job.start_job();
+    job.add_spare(0);
+    job.run_for(2 * kSecondNs);
+    job.set_needs_idle_hosts(true);
+    job.get_hosts().at(kSparePort)->request_drain();
+    const auto has_exited = [&] { return job.get_exits().contains(kSparePort); };
+    EXPECT_FALSE(job.run_until(has_exited, 5 * kSecondNs));
+    job.set_needs_idle_hosts(!is_wait_over);
+    ASSERT_TRUE(job.run_until(has_exited, 15 * kSecondNs));
+    EXPECT_EQ(job.get_exits().at(kSparePort).exit_status, is_wait_over ? 143 : 1);
+    EXPECT_TRUE(job.run_to_end());
+  }
+}
+
 TEST(IdleHosts, SeededFaultsViolateNoProperty) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     ASSERT_NO_THROW(run_fault_scenario(seed, 0, false, /*has_stages=*/true)) << "seed " << seed;

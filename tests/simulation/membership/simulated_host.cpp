@@ -95,6 +95,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   void end_epoch() override {
     view_change_.reset();
     is_published_ = false;
+    release_ = {};
   }
   void on_finish() override {}
 
@@ -123,7 +124,12 @@ class SimulatedHost::Driver final : public EpochDriver {
     return {neighbors.begin(), neighbors.end()};
   }
 
-  void publish_action(JobAction action) override { host_.published_action_ = action; }
+  void publish_action(JobAction action) override {
+    host_.published_action_ = action;
+    // The ranks answer a drain only while their calls succeed.
+    if (action == JobAction::kDrain && is_action_polled() && !is_frozen()) release_.state = ReleaseState::kGranted;
+  }
+  [[nodiscard]] HostRelease get_release() const override { return release_; }
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
     if (signal == LoopSignal::kSupervised) return is_action_polled();
@@ -167,6 +173,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   std::map<int, int> job_ranks_;
   std::vector<int> job_hosts_;
   std::optional<ViewChange> view_change_;
+  HostRelease release_;
   bool is_published_ = false;
 };
 
@@ -486,8 +493,8 @@ void SimulatedHost::exit_launcher(const HostExit& exit) {
   if (exit.cause == ExitCause::kFailure) record_failure({exit.outcome.message, exit.outcome.exit_status});
   if (exit.outcome.kind == OutcomeKind::kStopped) result.termination_signal = SIGTERM;
   result.is_drained = exit.cause == ExitCause::kDrain;
-  const Membership* const membership = get_membership();
-  result.has_committed_output = membership != nullptr && membership->outputs.has_launcher(command_.launcher_id);
+  result.is_drain_refused = exit.is_drain_refused;
+  result.has_joined_job = get_membership() != nullptr;
   job_.on_host_exit(command_.port, {exit.outcome.message, result.get_exit_status()});
 }
 

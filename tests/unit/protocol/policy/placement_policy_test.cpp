@@ -113,6 +113,40 @@ TEST_F(Policy, CoalescesDrainsAndMovesRanksOnceAllHaveLeftTheEpoch) {
   EXPECT_EQ(describe_placement(decide_after(0)), "drain: moving ranks 4-11 from hosts 1-2 to hosts 0, 3-4");
 }
 
+TEST_F(Policy, ADrainWithoutAReleaseKeepsItsRanksInTheNextEpoch) {
+  get_condition(0).has_data_sets = true;
+  const JobDirective directive = drain_hosts({1}).directive;
+  EXPECT_TRUE(directive.action == JobAction::kDrain && directive.is_release_pending);
+  leave_epoch();
+  const PolicyDecision decision = decide_after(10 * kSecondNs);
+  EXPECT_TRUE(decision.epoch_state && !decision.placement);
+}
+
+TEST_F(Policy, AReleaseCountsOnlyForAllDrainingHostsAndWhileNoOtherHostIsLost) {
+  get_condition(0).is_in_stage = true;
+  get_condition(1).release.state = ReleaseState::kGranted;
+  leave_epoch();
+  EXPECT_FALSE(drain_hosts({1, 2}).placement);
+  get_condition(2).release.state = ReleaseState::kGranted;
+  EXPECT_TRUE(decide_after(0).placement);
+  ++responses.at(3).peer.incarnation;
+  EXPECT_FALSE(decide_after(0).placement);
+}
+
+TEST_F(Policy, ADrainStopsTheJobIfTheCopiesNeedMoreHosts) {
+  get_condition(0).is_in_stage = true;
+  get_condition(1).release = {ReleaseState::kGranted, kHostCount};
+  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, OutsideStagesTheCountedCopiesReleaseFewerHostsThanTheirNumber) {
+  for (auto& [host_id, response] : responses) response.state.condition.release.min_copy_count = 2;
+  get_condition(0).has_data_sets = true;
+  leave_epoch();
+  EXPECT_TRUE(drain_hosts({1}).placement);
+  EXPECT_FALSE(drain_hosts({2}).placement);
+}
+
 TEST_F(Policy, HungRankDelaysADrainByABoundedTime) {
   get_condition(0).is_epoch_running = false;
   EXPECT_FALSE(drain_hosts({1}).placement);

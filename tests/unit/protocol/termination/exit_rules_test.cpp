@@ -10,7 +10,8 @@ TEST(LauncherResult, IsZeroOnlyForAnAgreedCompletionWithoutALocalFailure) {
   for (const std::optional<int> agreed_status : {std::optional<int>(), {0}, {3}, {143}}) {
     for (unsigned flags = 0; flags < 32; ++flags) {
       const LauncherResult result{agreed_status,     (flags & 1U) != 0 ? 2 : 0, (flags & 2U) != 0 ? SIGTERM : 0,
-                                  (flags & 4U) != 0, (flags & 8U) != 0,         (flags & 16U) != 0};
+                                  (flags & 4U) != 0, (flags & 8U) != 0,         false,
+                                  (flags & 16U) != 0};
       EXPECT_EQ(result.get_exit_status() == 0, agreed_status == 0 && !result.has_local_failure) << flags;
       if (agreed_status.value_or(0) != 0) {
         EXPECT_EQ(result.get_exit_status(), agreed_status) << flags;
@@ -19,13 +20,20 @@ TEST(LauncherResult, IsZeroOnlyForAnAgreedCompletionWithoutALocalFailure) {
   }
 }
 
-TEST(LauncherResult, AHostWithCopiesReportsSigtermOnlyAfterADrainOrAnAgreedStop) {
+TEST(LauncherResult, AHostOfAJobReportsSigtermOnlyAfterADrainOrAnAgreedStop) {
   LauncherResult result{.termination_signal = SIGTERM};
   EXPECT_EQ(result.get_exit_status(), 143);
-  result.has_committed_output = true;
+  result.has_joined_job = true;
   EXPECT_EQ(result.get_exit_status(), 1);
   result.is_drained = true;
   EXPECT_EQ(result.get_exit_status(), 143);
+}
+
+TEST(LauncherResult, AHostWhoseDrainHasStoppedTheJobFailsUnlessTheJobIsComplete) {
+  LauncherResult result{.agreed_status = 143, .termination_signal = SIGTERM, .is_drain_refused = true};
+  EXPECT_EQ(result.get_exit_status(), 1);
+  result.agreed_status = 0;
+  EXPECT_EQ(result.get_exit_status(), 0);
 }
 
 TEST(RestartRule, ARankRunsAgainOnlyIfItWasKilledOrConnectedAndTheJobCanRecover) {

@@ -1,0 +1,59 @@
+// What the ranks of one epoch state about the hosts that the job could finish without. A host's ranks write it into
+// that epoch's shared memory, so it outlives them, and no later epoch inherits it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <tuple>
+
+namespace rankscan {
+
+// Of one draining host. It covers all hosts that were draining when the ranks checked it.
+enum class ReleaseState : std::uint8_t {
+  kUnknown,
+  kPending,  // The job still needs the host, but is finishing the tasks or copying the data that only it has.
+  kRefused,  // The other hosts could not store that data.
+  kGranted,
+  kWaived,  // Only the agent reports it: the ranks have not answered in time, so the host leaves like a lost one.
+};
+
+struct HostRelease {
+  ReleaseState state = ReleaseState::kUnknown;
+  std::uint16_t machine_count = 0;  // With kGranted: how many hosts must have ranks, for the copies being written.
+  // Independent of a drain: the fewest copies that the epoch's hosts have of a partition of any data set, or 0 if that
+  // is unknown.
+  std::uint16_t min_copy_count = 0;
+
+  bool operator==(const HostRelease&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.state, self.machine_count, self.min_copy_count); }
+};
+
+// What a leader knows of the copies of all data sets. It is valid for the hosts of `host_set_id`.
+struct DataSetCopies {
+  std::uint64_t host_set_id = 0;
+  std::uint16_t min_copy_count = 0;
+};
+
+class SharedHostRelease {
+ public:
+  void store_state(ReleaseState state, std::uint16_t machine_count) {
+    machine_count_ = machine_count;
+    state_ = state;
+  }
+  void store_copies(const DataSetCopies& copies) {
+    min_copy_count_ = copies.min_copy_count;
+    host_set_id_ = copies.host_set_id;
+  }
+  // `host_set_id` is that of the epoch.
+  [[nodiscard]] HostRelease load_release(std::uint64_t host_set_id) const {
+    return {state_, machine_count_, host_set_id_ == host_set_id ? min_copy_count_.load() : std::uint16_t{0}};
+  }
+
+ private:
+  std::atomic<ReleaseState> state_;
+  std::atomic<std::uint16_t> machine_count_;
+  std::atomic<std::uint16_t> min_copy_count_;
+  std::atomic<std::uint64_t> host_set_id_;
+};
+
+}  // namespace rankscan

@@ -1,0 +1,51 @@
+#include "protocol/policy/release_rule.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+bool is_true_on_any_host(const PollResult& poll_result, bool HostCondition::*flag) {
+  return std::ranges::any_of(poll_result.hosts,
+                             [flag](const HostResponse* response) { return response->state.condition.*flag; });
+}
+
+int find_min_copy_count(const PollResult& poll_result) {
+  int copy_count = UINT16_MAX;
+  for (const HostResponse* response : poll_result.hosts) {
+    copy_count = std::min<int>(copy_count, response->state.condition.release.min_copy_count);
+  }
+  return poll_result.silent_hosts.empty() ? copy_count : 0;
+}
+
+}  // namespace
+
+ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& poll_result, bool has_replaced_host) {
+  // A program that has made only relocatable calls may be about to open its input.
+  const bool may_gain_input = poll_result.get_relocation() == Relocation::kAllowed ||
+                              is_true_on_any_host(poll_result, &HostCondition::is_in_stage);
+  if (!may_gain_input && !is_true_on_any_host(poll_result, &HostCondition::has_data_sets)) {
+    return ReleaseVerdict::kGranted;
+  }
+  ResponseList draining_hosts = poll_result.hosts;
+  std::erase_if(draining_hosts, [](const HostResponse* response) { return !response->state.condition.is_draining; });
+  // Ranks outside stages and loops cannot be asked, so the copies that the latest stage has counted decide.
+  if (!may_gain_input && !is_true_on_any_host(poll_result, &HostCondition::is_in_loop) &&
+      find_min_copy_count(poll_result) > std::ssize(draining_hosts)) {
+    return ReleaseVerdict::kGranted;
+  }
+  const bool is_statement_valid = poll_result.silent_hosts.empty() && !has_replaced_host;
+  ReleaseVerdict verdict = ReleaseVerdict::kGranted;
+  for (const HostResponse* response : draining_hosts) {
+    const HostRelease& release = response->state.condition.release;
+    if (release.state == ReleaseState::kWaived) continue;
+    if (release.state != ReleaseState::kGranted || !is_statement_valid) return ReleaseVerdict::kPending;
+    if (release.machine_count > placement.hosts.size()) verdict = ReleaseVerdict::kTooFewHosts;
+  }
+  return verdict;
+}
+
+bool can_release_idle_hosts(const PollResult& poll_result) {
+  return !is_true_on_any_host(poll_result, &HostCondition::needs_idle_hosts) &&
+         (!is_true_on_any_host(poll_result, &HostCondition::has_data_sets) || find_min_copy_count(poll_result) > 0);
+}
+
+}  // namespace rankscan::protocol
