@@ -16,6 +16,7 @@
 #include "replay/export/record_printer.hpp"
 #include "replay/ingest/local_ingest.hpp"
 #include "storage/catalog/directory_check.hpp"
+#include "storage/merged_output.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
@@ -60,8 +61,10 @@ void check_directories(const std::vector<std::string>& names) {
 SavedOutput open_output(const RecordsOptions& options) {
   const std::vector<std::filesystem::path> paths = list_existing_directories(options.directories);
   // A check reads the devices instead of the page cache.
-  for (const storage::Directory& directory : storage::make_directories(paths)) {
-    if (options.is_check) storage::flush_stored_files(directory, true);
+  if (options.is_check) {
+    storage::visit_readable_directories(storage::make_directories(paths), [](const storage::Directory& directory) {
+      storage::flush_stored_files(directory, true);
+    });
   }
   SavedOutput output = open_any_output(paths, options.allows_partial);
   if (output.get_saved_step_count() < output.get_step_count()) {

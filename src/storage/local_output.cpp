@@ -94,7 +94,8 @@ std::optional<LocalOutput> find_local_output(std::span<const Directory> director
     extent_count += range.end_step - range.first_step;
   }
   output.mean_extent_bytes += byte_count / std::max<std::uint64_t>(extent_count, 1);
-  for (const auto& [directory, name] : other_files) add_intact_blocks(*directory, *name, manifest, output.steps);
+  for (const auto& file : other_files)
+    run_if_permitted([&] { add_intact_blocks(*file.first, *file.second, manifest, output.steps); });
   return output;
 }
 

@@ -139,18 +139,20 @@ void MergedOutput::open_parts() {
   const bool reads_to_end = ranges_.size() == 1 && !selects_partitions && ranges_.front().end_step == UINT64_MAX;
   const std::size_t max_open_file_count = reads_to_end ? get_max_open_file_count() : 0;
   for (std::size_t index = 0; index < files_.size(); ++index) {
-    if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
-      add_segments(index);
-      continue;
-    }
-    PartCursor cursor(make_reader(index, index < max_open_file_count));
-    // Such a range is a part of the output that one thread reads once, such as a file of an export.
-    if (selects_partitions && ranges_.size() == 1) cursor.end_step = ranges_.front().end_step;
-    if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
-      PartitionFiles& parts = layouts_[block->header.partition_count][block->header.partition];
-      parts.cursors.push_back(std::move(cursor));
-      ++parts.part_file_count;
-    }
+    const auto add_file = [&] {
+      if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
+        return add_segments(index);
+      }
+      PartCursor cursor(make_reader(index, index < max_open_file_count));
+      // Such a range is a part of the output that one thread reads once, such as a file of an export.
+      if (selects_partitions && ranges_.size() == 1) cursor.end_step = ranges_.front().end_step;
+      if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
+        PartitionFiles& parts = layouts_[block->header.partition_count][block->header.partition];
+        parts.cursors.push_back(std::move(cursor));
+        ++parts.part_file_count;
+      }
+    };
+    if (!run_if_permitted(add_file)) forbidden_path_ = files_[index].second->get_path(files_[index].first);
   }
   for (auto& [partition_count, layout] : layouts_) {
     for (auto& [partition, parts] : layout) {
@@ -314,11 +316,13 @@ std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
 }
 
 void MergedOutput::throw_missing_extent(std::uint32_t partition_count, std::uint32_t partition) const {
-  constexpr const char* kAdvice = "name the directories of all hosts, or resume the run to recompute it";
+  const std::string advice = forbidden_path_.empty()
+                                 ? "name the directories of all hosts, or resume the run to recompute it"
+                                 : fmt::format("cannot open {}: Permission denied", forbidden_path_);
   const auto layout = layouts_.find(partition_count);
   if (layout == layouts_.end() || !layout->second.contains(partition)) {
     throw std::runtime_error(fmt::format("{} is missing from {}; {}", format_part_name({.partition = partition}),
-                                         describe_directories(directories_), kAdvice));
+                                         describe_directories(directories_), advice));
   }
   std::string paths;
   for (const PartCursor& part : layout->second.at(partition).cursors) {
@@ -330,7 +334,7 @@ void MergedOutput::throw_missing_extent(std::uint32_t partition_count, std::uint
     paths += (paths.empty() ? "" : ", ") + part.reader.get_path();
   }
   throw std::runtime_error(fmt::format("the output of rank {} in step {} is missing from {}; {}", partition, step_,
-                                       paths.empty() ? describe_directories(directories_) : paths, kAdvice));
+                                       paths.empty() ? describe_directories(directories_) : paths, advice));
 }
 
 }  // namespace rankscan::storage

@@ -89,6 +89,7 @@ class MergedOutput {
   Checkpoint checkpoint_;
   std::vector<OutputRange> ranges_;
   std::vector<std::pair<std::string, const Directory*>> files_;
+  std::string forbidden_path_;               // Of one that this user may not read.
   std::size_t buffer_bytes_ = 0;             // Of each file.
   std::map<std::uint32_t, Layout> layouts_;  // By partition count.
 

@@ -43,7 +43,7 @@ void flush_stored_files(const Directory& directory, bool includes_output) {
   for (const std::string& name : directory.list_files()) {
     if (name == kManifestName || name == kVersion1CheckpointName ||
         parse_checkpoint_name(name, CheckpointKind::kSnapshot) || (includes_output && parse_part_name(name))) {
-      directory.flush_file(name);
+      run_if_permitted([&] { directory.flush_file(name); });
     }
   }
 }

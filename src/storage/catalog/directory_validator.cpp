@@ -223,11 +223,18 @@ DirectoryValidator::Findings DirectoryValidator::inspect_directories(bool is_lea
         has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
     return std::span<const LeaderReport>(&report, is_leader ? 1U : 0U);
   };
-  std::array joined{run_start_.run_id, run_start_.origin_id, run_start_.group_host_count};
+  std::array joined{run_start_.run_id, run_start_.origin_id, run_start_.group_host_count,
+                    run_start_.has_earlier_format};
   Findings findings{.reports = io_.gather_after_task<LeaderReport>(ticket, complete_report, joined)};
   const bool has_joined_run = joined[0] != 0;  // Some rank has.
   if (may_supersede && !has_joined_run) reject_ambiguous_run(findings.reports);
-  findings.run_start = has_joined_run ? RunStart{joined[0], joined[1], joined[2]} : select_stored_run(findings.reports);
+  findings.run_start =
+      has_joined_run ? RunStart{joined[0], joined[1], joined[2], joined[3]} : select_stored_run(findings.reports);
+  // Release 0.4.0 did not mark the directories that it added to such a run.
+  for (const LeaderReport& other : findings.reports) {
+    if (findings.run_start && other.run_start.run_id == findings.run_start->run_id)
+      findings.run_start->has_earlier_format |= other.run_start.has_earlier_format;
+  }
 
   if (is_leader) report = *std::ranges::find(findings.reports, report.rank, &LeaderReport::rank);
   check_directory(inspection, findings.run_start, may_supersede);

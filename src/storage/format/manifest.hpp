@@ -28,6 +28,7 @@ struct RunStart {
   std::uint64_t run_id = 0;
   std::uint64_t origin_id = 0;
   std::uint64_t group_host_count = 0;
+  std::uint64_t has_earlier_format = 0;  // 1 if release 0.3 or an earlier one has started the run.
 };
 
 struct Manifest {
@@ -43,7 +44,7 @@ struct Manifest {
   std::uint32_t partition_count = 0;
   // Determines the groups of partitions; see find_partition_group. Every block carries it, like run_id.
   std::uint32_t group_host_count = 0;
-  // False before version 4, and in a directory that was migrated: its last checkpoint alone may finish the run.
+  // False in all directories of a run that began before version 4: its last checkpoint alone may finish it.
   bool needs_commit_record = false;
   std::string metadata;
   std::uint64_t metadata_version = 0;  // It grows with each job that has other metadata. Readers use the greatest.
@@ -58,11 +59,14 @@ struct Manifest {
   std::uint64_t unordered_identity_id = 0;
   RunIdentity unordered_identity{};  // Reversed.
 
-  [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id, group_host_count}; }
+  [[nodiscard]] RunStart get_start() const noexcept {
+    return {run_id, origin_id, group_host_count, needs_commit_record ? 0U : 1U};
+  }
   void set_start(const RunStart& start) noexcept {
     run_id = start.run_id;
     origin_id = start.origin_id;
     group_host_count = static_cast<std::uint32_t>(start.group_host_count);
+    needs_commit_record = start.has_earlier_format == 0;
   }
   // True if the program has named a parameter.
   [[nodiscard]] bool has_program_identity() const noexcept;

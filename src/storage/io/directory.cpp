@@ -275,6 +275,14 @@ bool is_file_damaged(const std::system_error& error) noexcept {
   return error.code().value() == EIO || error.code().value() == EUCLEAN || error.code().value() == EBADMSG;
 }
 
+bool run_if_permitted(const std::function<void()>& read_file) try {
+  read_file();
+  return true;
+} catch (const std::system_error& error) {
+  if (error.code().value() != EACCES) throw;
+  return false;
+}
+
 bool is_write_forbidden(const std::system_error& error) noexcept {
   return error.code().value() == EROFS || error.code().value() == EACCES || error.code().value() == EPERM;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -111,6 +112,9 @@ class Directory {
 
 // True if the device or the file system cannot return what one file holds. Readers treat such a file as corrupt.
 [[nodiscard]] bool is_file_damaged(const std::system_error& error) noexcept;
+
+// Calls `read_file`. Returns false if this user may not read a file that it opens, which a reader then does without.
+bool run_if_permitted(const std::function<void()>& read_file);
 
 // True if the file system is read-only, or this user may not write to the directory.
 [[nodiscard]] bool is_write_forbidden(const std::system_error& error) noexcept;

@@ -247,6 +247,20 @@ TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
   }
 }
 
+// Each new directory must say that the run's earlier records have no offsets.
+TEST(StoredFormats, AnEarlierRunIsExportedAfterAllItsDisksWereReplaced) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  std::filesystem::copy(get_stored_path("0.3.0/local-run"), path, std::filesystem::copy_options::recursive);
+  for (const char* removed_name : {"none", "0", "1"}) {
+    remove_all(path / removed_name);
+    std::filesystem::remove(path / "job.key");
+    for (const ProcessResult& result : resume_local_run(directory)) ASSERT_EQ(result.exit_status, 0) << result;
+  }
+  const ProcessResult result = run_rankscan("records --export-format csv --export", {path / "export", path / "1"});
+  EXPECT_THAT(result.standard_output, testing::HasSubstr("exported 286 records")) << result;
+}
+
 TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
   const TemporaryDirectory directory;
   std::filesystem::copy(get_stored_path("0.1.0/generated-run"), directory.get_path());

@@ -224,5 +224,16 @@ TEST_F(Replication, TheOtherMachineHasACopyOfWhatTwoLaunchersOfOneMachineStore) 
   }
 }
 
+TEST_F(Replication, AReaderNeedsPermissionForOnlyOneCopy) {
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  disks[1]->fail_reads("/data/output/part-00001", EACCES);
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+  for (const auto& disk : disks) {
+    for (const std::string& path : disk->list_paths("/data/output/replica-00001")) disk->remove_file(path);
+  }
+  EXPECT_THAT([&] { check_saved_output(config); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("part-00001: Permission denied")));
+}
+
 }  // namespace
 }  // namespace rankscan::test
