@@ -98,6 +98,10 @@ void add_shard_options(CLI::App& command, ConvertOptions& options) {
       ->transform(make_integer_range(1, kMaxCopyCount))
       ->capture_default_str()
       ->needs(ranks);
+  command
+      .add_option("--job-name", options.shards.job_name,
+                  "Tells this conversion from an earlier one of files with the same names")
+      ->needs("--nodes");
 }
 
 }  // namespace

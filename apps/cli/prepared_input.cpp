@@ -173,15 +173,18 @@ void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64
   replay::ReplayConfig local = config;
   if (config.input_form == InputForm::kDeliveredFiles) {
     const replay::DirectoryContent content = replay::inspect_directory_content(config);
-    config.stored_run = {
-        .is_absent = content.is_absent, .has_run = content.has_run, .has_event_set = content.has_event_set};
+    config.stored_run = {.is_absent = content.is_absent,
+                         .has_run = content.has_run,
+                         .has_event_set = content.has_event_set,
+                         .event_identity_hash = content.event_identity_hash};
     // Only the events tell how to continue a run of an earlier release, all of whose hosts have had all files.
     const bool converts = config.is_resumed && content.needs_conversion &&
                           std::ranges::all_of(delivered_files_->get_input().paths,
                                               [](const std::string& path) { return std::filesystem::exists(path); });
     if (content.has_event_set) local.input.trade_file = config.get_event_set_directory();
     if (converts) local.input = make_local_input(config);
-    are_events_known = converts || (content.has_run && content.has_event_set);
+    are_events_known = converts || (content.has_run && content.has_event_set &&
+                                    content.event_identity_hash != replay::kAmbiguousIdentityHash);
   }
   std::optional<replay::ResumedRun> run = replay::read_resumed_run(config);
   if (config.is_resumed && are_events_known) {

@@ -50,6 +50,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--output-is-absent", config.stored_run.is_absent);
   visit("--has-run", config.stored_run.has_run);
   visit("--has-event-set", config.stored_run.has_event_set);
+  visit("--event-identity", config.stored_run.event_identity_hash);
   visit("--machine-ranks", config.machine_rank_count);
   visit("--available-memory", config.available_memory_bytes);
   visit("--opening-name", config.opening_name);

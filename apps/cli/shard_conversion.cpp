@@ -50,7 +50,7 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
   throw replay::InputError(fmt::format("{} is not empty; remove it, or give another output directory", directory));
 }
 
-// Returns the path of a new file, which is the directory's only one. All later files there are then this process's.
+// Returns the path of a new file, which is the directory's only one. No other conversion then writes there.
 fs::path lock_directory(const std::string& directory) {
   fs::path path = fs::path(directory) / "incomplete";
   try {
@@ -96,6 +96,8 @@ protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const S
   identity.parameters.insert(identity.parameters.end(), {{"--ranks", std::to_string(shards.partition_count)},
                                                          {"--steps", std::to_string(shards.step_count)},
                                                          {"--copies", std::to_string(shards.copy_count)}});
+  if (!shards.job_name.empty())
+    identity.parameters.push_back({"--job-name", protocol::abbreviate_value(shards.job_name)});
   return identity;
 }
 
@@ -128,16 +130,24 @@ replay::EventSummary convert_to_shards(const replay::TradeInput& input, const Sh
     return summary;
   } catch (...) {
     std::error_code ignored;
-    for (const fs::path& path : list_entries(options.directory)) fs::remove_all(path, ignored);
+    // No other conversion has entered the directory, but a user may have.
+    if (!DataSet::is_committed(options.directory)) {
+      for (const fs::path& path : list_entries(options.directory)) {
+        if (DataSet::is_file_name(path.filename())) fs::remove(path, ignored);
+      }
+    }
+    fs::remove(lock_path, ignored);
     if (is_new) fs::remove(options.directory, ignored);
     throw;
   }
 }
 
 int launch_conversion(const replay::TradeInput& input, const ShardOptions& options, job::LaunchOptions launch) {
-  // Another host or an earlier launcher of this conversion may have written files.
+  // Another host or an earlier launcher of this conversion may have written files. The job refuses another job's set.
   const auto is_set_file = [](const fs::path& path) { return DataSet::is_file_name(path.filename()); };
-  if (!std::ranges::all_of(list_entries(options.directory), is_set_file)) throw_not_empty(options.directory);
+  if (!std::ranges::all_of(list_entries(options.directory), is_set_file) ||
+      (launch.node_count == 0 && DataSet::is_committed(options.directory)))
+    throw_not_empty(options.directory);
   const replay::ResolvedInput resolved(input);
   const replay::WorkDirectory work_directory;
   File file = File::create_unnamed(work_directory.get_path());

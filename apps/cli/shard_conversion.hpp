@@ -26,6 +26,7 @@ struct ShardOptions {
   std::uint64_t step_count = 0;  // 0 for the standard one.
   int copy_count = 3;
   std::optional<GeneratedEvents> generated{};  // Instead of the input's paths.
+  std::string job_name{};                      // The ranks do not get it.
 
   static auto get_fields(auto& self) {
     return std::tie(self.directory, self.partition_count, self.step_count, self.copy_count, self.generated);

@@ -45,6 +45,9 @@ enum class InputForm : std::uint8_t {
   kLegacyShards,    // It is a directory of format versions 1 to 7, which the job imports.
 };
 
+// Stands for the identities of several sets.
+inline constexpr std::uint64_t kAmbiguousIdentityHash = 1;
+
 // What a launcher has found in its output directory.
 struct StoredRun {
   std::uint64_t step_count = 0;  // Of the run to resume, or 0.
@@ -53,6 +56,7 @@ struct StoredRun {
   bool is_absent = false;  // The directory did not exist.
   bool has_run = false;
   bool has_event_set = false;
+  std::uint64_t event_identity_hash = 0;  // The hash_event_identity of that set, or 0 without one.
 };
 
 struct ReplayConfig {

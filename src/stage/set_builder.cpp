@@ -183,8 +183,9 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
         throw input::AgreedError(
             StatusCode::kInvalidArgument,
             summary.key == key
-                ? fmt::format("{} already has the data set of an earlier run; resume it, or use another directory",
-                              location)
+                ? fmt::format(
+                      "{} already has the data set of an earlier run; remove or resume it, or use another directory",
+                      location)
                 : input::describe_different_sets(location, summary.list_settings(), definition_.list_settings()));
       }
     }

@@ -14,6 +14,7 @@
 #include "cli/migration/version_1.hpp"
 #include "loop/configuration_check.hpp"
 #include "rankscan/data_set.hpp"
+#include "replay/ingest/ingest.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/kernel/step_kernel.hpp"
 #include "replay/migration/chained_fingerprint.hpp"
@@ -136,6 +137,12 @@ void migrate_directory(const storage::Directory& directory, storage::Version1Run
                                  storage::make_manifest(options, step_count, static_cast<int>(stored.rank_count)));
 }
 
+std::uint64_t hash_stored_events(const std::string& directory) try {
+  return hash_event_identity(DataSet::open_local(directory).get_identity());
+} catch (const Error&) {
+  return kAmbiguousIdentityHash;
+}
+
 // Returns an empty identity if the directory has no run, and nullopt if its run has lost its manifest.
 std::optional<RunIdentity> read_identity(const storage::Directory& directory) {
   if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory))
@@ -211,6 +218,7 @@ DirectoryContent inspect_directory_content(const ReplayConfig& config) {
       const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
       content->has_run = manifest || storage::read_version_1_run(directory) || !list_stored_runs(directory).empty();
       content->has_event_set = DataSet::is_committed(config.get_event_set_directory());
+      if (content->has_event_set) content->event_identity_hash = hash_stored_events(config.get_event_set_directory());
       content->needs_conversion =
           manifest ? !manifest->needs_commit_record : content->has_run && !content->has_event_set;
     } catch (const std::runtime_error&) {

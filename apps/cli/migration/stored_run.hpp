@@ -35,6 +35,7 @@ struct DirectoryContent {
   // An earlier release has started the run, or it has lost its manifest and has no event set.
   bool needs_conversion = false;
   bool has_event_set = false;
+  std::uint64_t event_identity_hash = 0;  // See StoredRun.
 };
 
 // Throws std::runtime_error if the output directory blocks. An unreadable one counts as empty.

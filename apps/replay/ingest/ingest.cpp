@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <optional>
 
+#include "replay/hash.hpp"
 #include "replay/ingest/copy_comparison.hpp"
 #include "replay/ingest/reconciled_input.hpp"
+#include "replay/ingest/scratch_directory.hpp"
 #include "replay/input/resolved_input.hpp"
 
 namespace rankscan::replay {
@@ -51,30 +53,32 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescrip
       stages.write_result_set(stage, partition.step_count, encode_input_description(description), write_task));
 }
 
-void remove_directory(const std::filesystem::path& path) {
-  std::error_code ignored;  // Another rank may remove it too.
-  std::filesystem::remove_all(path, ignored);
-}
-
-// Selects one of the ranks that share the directory. Returns nullopt on the others, and if it is gone.
-std::optional<File> lock_scratch_directory(const std::filesystem::path& path) {
-  try {
-    File directory = File::open_for_reading(path);
-    return directory.try_lock() ? std::optional(std::move(directory)) : std::nullopt;
-  } catch (const std::system_error&) {
-    return std::nullopt;
+void check_input_is_not_replaced(const IngestOptions& options) {
+  std::error_code ignored;
+  if (!std::filesystem::is_directory(options.directory, ignored)) return;
+  for (const auto& path : options.input.paths) {
+    if (!std::filesystem::equivalent(path, options.directory, ignored)) continue;
+    throw InputError(
+        fmt::format("the input {} is the directory of the converted events, and would be replaced; move it, or use "
+                    "another output directory",
+                    std::string(path)));
   }
 }
 
-IngestedInput run_stages(Communicator& communicator, const IngestOptions& options) {
+// Returns nullopt if the directory must keep the events of another input.
+std::optional<IngestedInput> run_stages(Communicator& communicator, const IngestOptions& options) {
+  check_input_is_not_replaced(options);
+  const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
   StageRunner stages(communicator, options);
   InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
   stages.begin_saving();
   if (options.resumes) {
     if (std::optional<IngestedInput> committed = open_events(stages)) {
       compare_all_copies(stages, plan);
-      return std::move(*committed);
+      return committed;
     }
+    if (options.kept_identity_hash && options.kept_identity_hash != hash_event_identity(stages.get_identity()))
+      return std::nullopt;
     stages.load_checkpoints();
   }
   const ReconciledInput input(stages, plan);
@@ -101,7 +105,8 @@ struct LeaderSummary {
 };
 
 // Only each host's leader derives the layouts between the stages. Any other rank gets the notices at the end.
-IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOptions& options) {
+std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, const IngestOptions& options,
+                                                   const char* stage) {
   bool is_leader = false;
   std::exception_ptr own_error;
   const auto convert_input = [&]() -> LeaderResult {
@@ -113,9 +118,10 @@ IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOpti
       if (options.input.on_notice) options.input.on_notice(notice);
     };
     try {
-      IngestedInput input = run_stages(communicator, leader_options);
-      const bool is_accepted = options.accept_input && options.accept_input(input);
-      return {encode_fields(LeaderSummary{std::move(notices), is_accepted}), std::move(input.events)};
+      std::optional<IngestedInput> input = run_stages(communicator, leader_options);
+      if (!input) return {};
+      const bool is_accepted = options.accept_input && options.accept_input(*input);
+      return {encode_fields(LeaderSummary{std::move(notices), is_accepted}), std::move(input->events)};
     } catch (...) {
       own_error = std::current_exception();
       throw;
@@ -124,7 +130,7 @@ IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOpti
   LeaderResult result;
   try {
     result = run_on_leaders(communicator,
-                            {.stage = "convert",
+                            {.stage = stage,
                              .is_stop_requested = options.is_stop_requested,
                              .on_progress = options.on_progress,
                              .directory = options.directory},
@@ -134,6 +140,7 @@ IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOpti
     if (error.status().code() == StatusCode::kInvalidArgument) throw InputError(error.status().message());
     throw;
   }
+  if (!result.data_set) return std::nullopt;
   const auto summary = decode_intermediate<LeaderSummary>(result.summary);
   for (const std::string& notice : summary.notices) {
     if (!is_leader && options.input.on_notice) options.input.on_notice(notice);
@@ -150,14 +157,23 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
   IngestOptions resolved_options = options;
   resolved_options.input = input.get_input();
   try {
-    IngestedInput result = run_stages_on_leaders(communicator, resolved_options);
-    if (std::optional<File> lock = lock_scratch_directory(options.scratch_directory)) {
+    std::optional<IngestedInput> events = run_stages_on_leaders(communicator, resolved_options, "convert");
+    if (!events) {
+      resolved_options.directory = options.temporary_directory;
+      resolved_options.kept_identity_hash.reset();
+      events = run_stages_on_leaders(communicator, resolved_options, "convert again");
+      events.value().is_temporary = true;
+    }
+    IngestedInput result = std::move(*events);
+    if (FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open()) {
       result.cleanup = std::make_shared<std::jthread>(
-          [lock = std::move(lock), path = options.scratch_directory] { remove_directory(path); });
+          [lock = std::move(lock), path = options.scratch_directory] { remove_scratch_files(path); });
     }
     return result;
   } catch (const InputError&) {
-    remove_directory(options.scratch_directory);  // After any other failure, a later job can continue from it.
+    // After any other failure, a later job can continue from it.
+    if (const FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open())
+      remove_scratch_files(options.scratch_directory);
     throw;
   }
 }
@@ -173,7 +189,8 @@ IngestedInput ingest_events(Communicator& communicator,
   StageRunner stages(communicator, options);
   stages.set_identity({{"events", fmt::format("{} with the id {:016x}", event_count, input_id)},
                        {"annotations", fmt::format("{:016x}", description.metadata.annotation_hash)}});
-  if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+  if (std::optional<IngestedInput> committed = options.resumes ? open_events(stages) : std::nullopt)
+    return std::move(*committed);
   const Partition tasks{event_count, std::clamp<std::uint64_t>(event_count / kMinTaskEventCount, 1, kMaxCopyTaskCount)};
   Stage stage{"pack", {}};
   for (std::uint64_t task = 0; task < tasks.step_count; ++task) {
@@ -187,6 +204,14 @@ IngestedInput ingest_events(Communicator& communicator,
       packer.append_batch(batch);
     });
   });
+}
+
+std::uint64_t hash_event_identity(const RunIdentity& identity) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, value] : identity) {
+    hash = hash_bytes(std::as_bytes(std::span(value)), hash_bytes(std::as_bytes(std::span(name)), hash));
+  }
+  return hash;
 }
 
 IngestedInput describe_event_set(DataSet events) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <thread>
 
 #include "rankscan/communicator.hpp"
@@ -33,8 +34,12 @@ struct IngestOptions {
   // Whether a later job may get the same scratch directory. The finished stages are then saved there.
   bool saves_checkpoints = false;
   // Whether an earlier job may have left events or checkpoints. All files are then hashed first, to find those. Equal
-  // on all ranks.
+  // on all ranks. Otherwise such events are refused or replaced.
   bool resumes = false;
+  // With `resumes`: the hash_event_identity of a stored run's events in `directory`. Only the step loop can tell
+  // whether other files continue that run, so their events go to `temporary_directory`.
+  std::optional<std::uint64_t> kept_identity_hash{};
+  std::filesystem::path temporary_directory{};
   // Called on one rank of each host, or on all. By default, the standard steps, or longer ones for many books.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
   bool has_given_step_count = false;  // The user has named the result of choose_step_count.
@@ -52,6 +57,7 @@ struct IngestedInput {
   InputMetadata metadata;
   bool has_default_steps = false;  // As in InputDescription.
   bool is_accepted = false;
+  bool is_temporary = false;  // It is in IngestOptions::temporary_directory.
   // Removes the scratch directory while the job continues. The last copy of this object waits for it.
   std::shared_ptr<std::jthread> cleanup{};
 };
@@ -64,6 +70,8 @@ struct IngestedInput {
 [[nodiscard]] IngestedInput ingest_events(Communicator& communicator,
                                           const std::function<std::unique_ptr<EventReader>()>& open_reader,
                                           const IngestOptions& options);
+
+[[nodiscard]] std::uint64_t hash_event_identity(const RunIdentity& identity);
 
 // For a committed set of either function. Throws InputError for any other set.
 [[nodiscard]] IngestedInput describe_event_set(DataSet events);

@@ -66,6 +66,7 @@ class StageRunner {
   [[nodiscard]] bool has_one_host() const noexcept { return has_one_host_; }
   // Of what determines the results of all later stages.
   void set_identity(RunIdentity identity) { identity_ = std::move(identity); }
+  [[nodiscard]] const RunIdentity& get_identity() const noexcept { return identity_; }
 
   template <typename Function, typename Result = std::invoke_result_t<Function, const TaskContext&>>
   [[nodiscard]] std::vector<Result> run_stage(const Stage& stage, const Function& run_task,

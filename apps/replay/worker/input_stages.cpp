@@ -34,12 +34,13 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
       std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files()
                                             : form == InputForm::kShards       ? open_shards()
                                                                          : import_legacy_shards(has_other_launchers));
+  if (input->is_temporary) temporary_sets_.push_back(input->events);
   try {
     if (!input->is_accepted) check_events(input);
   } catch (const Error& error) {
-    // Bad input commits nothing, but the events of a stored run stay.
+    // Bad input commits nothing, but the events of an earlier job stay.
     if (error.status().code() == StatusCode::kInvalidArgument && form == InputForm::kDeliveredFiles &&
-        plan_.has_run == 0) {
+        plan_.has_run == 0 && plan_.has_event_set == 0) {
       temporary_sets_.push_back(input->events);
     }
     throw;
@@ -87,6 +88,8 @@ IngestedInput InputStages::ingest_files() {
   options.input = trade_input_;
   options.replaces_other_set = !has_unresumed_run;
   options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
+  if (!has_unresumed_run && plan_.kept_identity_hash != 0) options.kept_identity_hash = plan_.kept_identity_hash;
+  options.temporary_directory = config_.work_directory + "/converted.tmp";
   options.saves_checkpoints = !config_.output_directory.empty();
   options.has_given_step_count = config_.has_given_step_count;
   options.choose_step_count = [&](std::uint64_t event_count, std::uint64_t book_count) {
@@ -132,6 +135,7 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
                                             std::uint64_t step_count) {
   IngestOptions options = make_ingest_options(config_.work_directory + "/rearranged.tmp");
   options.replaces_other_set = true;
+  options.resumes = true;
   options.choose_step_count = [&](std::uint64_t /*event_count*/, std::uint64_t /*book_count*/) { return step_count; };
   IngestedInput result = ingest_events(
       communicator_, [input] { return std::make_unique<EventSetReader>(input); }, options);

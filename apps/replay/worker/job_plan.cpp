@@ -26,12 +26,23 @@ struct PlanOffer {
   std::uint64_t has_event_set = 0;
   std::uint64_t is_resumed = 0;
   std::uint64_t is_verified = 0;
+  std::uint64_t has_earlier_run = 0;
+  std::uint64_t event_identity_hash = 0;
 };
 
+std::uint64_t merge_hashes(std::uint64_t lower, std::uint64_t upper) noexcept {
+  return lower == 0 || upper == 0 || lower == upper ? lower | upper : kAmbiguousIdentityHash;
+}
+
 PlanOffer merge_offers(const PlanOffer& lower, const PlanOffer& upper) noexcept {
-  return {std::max(lower.steps, upper.steps),  std::max(lower.fingerprint_alias, upper.fingerprint_alias),
-          lower.has_run | upper.has_run,       lower.has_event_set | upper.has_event_set,
-          lower.is_resumed | upper.is_resumed, lower.is_verified | upper.is_verified};
+  return {std::max(lower.steps, upper.steps),
+          std::max(lower.fingerprint_alias, upper.fingerprint_alias),
+          lower.has_run | upper.has_run,
+          lower.has_event_set | upper.has_event_set,
+          lower.is_resumed | upper.is_resumed,
+          lower.is_verified | upper.is_verified,
+          lower.has_earlier_run | upper.has_earlier_run,
+          merge_hashes(lower.event_identity_hash, upper.event_identity_hash)};
 }
 
 // Collective. Returns the `identity` of the rank that has made `offer`.
@@ -59,14 +70,17 @@ JobPlan agree_on_plan(Communicator& communicator, const ReplayConfig& config, co
       .has_run = stored.has_run || has_started ? 1U : 0U,
       .has_event_set = stored.has_event_set || has_started ? 1U : 0U,
       .is_resumed = config.is_resumed ? 1U : 0U,
-      .is_verified = config.is_verified || progress.is_verification_required ? 1U : 0U};
+      .is_verified = config.is_verified || progress.is_verification_required ? 1U : 0U,
+      .has_earlier_run = stored.has_run ? 1U : 0U,
+      .event_identity_hash = stored.event_identity_hash};
   const auto make_plan = [&] {
     PlanOffer merged;
     const auto operation = make_operator("replay-plan", PlanOffer{}, merge_offers, {.is_exact = true});
     communicator.all_reduce({&offer, 1}, {&merged, 1}, operation).throw_if_failed();
     return encode_fields(JobPlan{merged.steps.step_count, merged.fingerprint_alias, merged.has_run,
                                  merged.has_event_set, merged.is_resumed, merged.is_verified,
-                                 broadcast_identity(communicator, merged.steps, identity)});
+                                 broadcast_identity(communicator, merged.steps, identity),
+                                 merged.has_earlier_run != 0 ? merged.event_identity_hash : 0});
   };
   return decode_fields<JobPlan>(run_stage(communicator, {.stage = "start", .is_relocatable = true}, make_plan)).value();
 }

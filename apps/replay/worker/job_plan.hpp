@@ -22,10 +22,12 @@ struct JobPlan {
   // Of the stored run that has given step_count, if the job uses that count. Its host may lose its ranks before the
   // step loop compares the directories, so every rank must compare this once it knows the events.
   std::vector<std::byte> stored_identity{};
+  // The StoredRun::event_identity_hash of all hosts, if any has the run of an earlier job.
+  std::uint64_t kept_identity_hash = 0;
 
   static auto get_fields(auto& self) {
     return std::tie(self.step_count, self.fingerprint_alias, self.has_run, self.has_event_set, self.is_resumed,
-                    self.is_verified, self.stored_identity);
+                    self.is_verified, self.stored_identity, self.kept_identity_hash);
   }
 };
 

@@ -56,10 +56,10 @@ class DataSetJob : public testing::Test {
     const std::string words =
         fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 {} {}", 2 * host_count_, host_count_,
                     role, make_rendezvous(9000 + 100 * job_count_), timeout_options_, options_);
-    hosts_[host] = std::make_unique<Subprocess>(
-        make_rankscan_command(
-            words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--", get_program_path(program_)}),
-        make_environment(host));
+    std::vector<std::string> command = make_rankscan_command(
+        words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--", get_program_path(program_)});
+    command.insert(command.begin(), wrappers_[host].begin(), wrappers_[host].end());
+    hosts_[host] = std::make_unique<Subprocess>(command, make_environment(host));
   }
 
   void start_job(int host_count) {
@@ -172,6 +172,7 @@ class DataSetJob : public testing::Test {
   std::map<std::string, std::string> settings_;
   std::string program_ = "data_set_rank";
   std::string options_;
+  std::map<int, std::vector<std::string>> wrappers_;  // By host: the command that runs its launcher.
   std::string added_host_role_ = "--spare";
   std::string timeout_options_ = "--timeout 1s --takeover-after 1s";  // Of start_host().
   bool is_directory_shared_ = false;

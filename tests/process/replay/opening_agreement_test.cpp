@@ -109,7 +109,7 @@ TEST_F(OpeningAgreementTest, TheAdviceForAnApostropheAfterASemicolonIsToEscapeIt
 TEST_F(OpeningAgreementTest, TheAmountOfAConvertedInputMustFitPositionTimesPrice) {
   const std::string path = write_input("trades.csv", kHeader + "A,dividend,,4.8,24\n");
   for (const std::string options : {"", " --ranks 2", " --ranks 2 --expect-events 1", " --ranks 2 --virtual-nodes 2"}) {
-    const std::string output_path = path + std::to_string(options.size());
+    const std::string output_path = path + options + ".converted";
     ASSERT_EQ(run_rankscan("convert" + options, {"--schema", write_schema(), path, output_path}).exit_status, 0);
     const auto replay_output = [&](const std::string& opening) {
       return run_rankscan("replay -n 1", {"--trades", output_path, "--opening", write_input("opening.csv", opening)});

@@ -115,4 +115,7 @@ int main() try {
 } catch (const rankscan::Error& error) {
   std::printf("failed with %s: %s\n", get_code_name(error.status().code()).data(), error.what());
   return EXIT_FAILURE;
+} catch (const std::exception& error) {
+  std::printf("failed: %s\n", error.what());
+  return EXIT_FAILURE;
 }

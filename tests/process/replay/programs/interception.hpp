@@ -1,4 +1,4 @@
-// Runs a command, and decides in another process when and how one of its system calls returns.
+// Runs a command, and decides in another process when and how some of its system calls return.
 #pragma once
 
 #include <linux/filter.h>
@@ -16,6 +16,7 @@
 #include <functional>
 #include <string>
 #include <thread>
+#include <vector>
 
 namespace rankscan::test {
 
@@ -34,14 +35,16 @@ struct InterceptedCall {
 };
 
 // Exits with the command's status, or with 77 if the kernel does not let this program intercept system calls.
-[[noreturn]] inline void run_intercepted(unsigned system_call, char** command,
+[[noreturn]] inline void run_intercepted(const std::vector<unsigned>& system_calls, char** command,
                                          const std::function<void(const InterceptedCall&)>& on_call) {
   constexpr int kUnsupportedStatus = 77;
-  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
-                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
-                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog program{instructions.size(), instructions.data()};
+  std::vector<sock_filter> instructions{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr))};
+  for (const unsigned system_call : system_calls) {
+    instructions.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1));
+    instructions.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF));
+  }
+  instructions.push_back(BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW));
+  const sock_fprog program{static_cast<unsigned short>(instructions.size()), instructions.data()};
   // This thread starts first, so that it does not inherit the filter. It would otherwise block on its own system calls,
   // such as the writes with which a sanitizer probes memory.
   std::atomic<int> shared_listener = -1;
@@ -67,6 +70,11 @@ struct InterceptedCall {
   int status = 0;
   ::waitpid(child, &status, 0);
   ::_exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+}
+
+[[noreturn]] inline void run_intercepted(unsigned system_call, char** command,
+                                         const std::function<void(const InterceptedCall&)>& on_call) {
+  run_intercepted(std::vector{system_call}, command, on_call);
 }
 
 }  // namespace rankscan::test

@@ -1,0 +1,91 @@
+// Usage: inject_file_fault FAULT COUNT DIRECTORY COMMAND...
+//
+// Runs the command, and counts the system calls with which it or a descendant creates, synchronises, locks, renames or
+// removes anything below DIRECTORY. At call number COUNT it prints "fault injected", and applies FAULT:
+//   fail   That call fails with EIO.
+//   kill   Its process is killed.
+//   stop   The command gets SIGTERM, and the call is delayed, so that the stop takes effect there if it can.
+//   crash  The command and all its descendants are killed.
+// The exit status is the command's, or 77 if the kernel does not let this program intercept system calls.
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <climits>
+#include <csignal>
+#include <cstdio>
+#include <fstream>
+#include <map>
+
+#include "process/replay/programs/interception.hpp"
+
+namespace {
+
+using rankscan::test::InterceptedCall;
+
+constexpr int kDescriptor = -1;
+
+// For each system call, the index of the argument with its path.
+const std::map<unsigned, int> kPathIndices {
+  {SYS_fsync, kDescriptor}, {SYS_fdatasync, kDescriptor}, {SYS_flock, kDescriptor}, {SYS_openat, 1}, {SYS_unlinkat, 1},
+      {SYS_renameat2, 1}, {SYS_mkdirat, 1},
+#if defined(__x86_64__)
+      {SYS_unlink, 0}, {SYS_rename, 0}, {SYS_renameat, 1}, {SYS_mkdir, 0}, {SYS_rmdir, 0},
+#endif
+};
+
+std::string read_path(const InterceptedCall& call) {
+  const int index = kPathIndices.at(call.request.data.nr);
+  std::error_code error;
+  if (index == kDescriptor) return std::filesystem::read_symlink(call.get_descriptor_link(), error);
+  if (call.request.data.nr == SYS_openat && (call.request.data.args[2] & O_CREAT) == 0) return {};
+  std::string path;
+  std::ifstream memory("/proc/" + std::to_string(call.request.pid) + "/mem");
+  std::getline(memory.seekg(static_cast<std::streamoff>(call.request.data.args[index])), path, '\0');
+  return index == 0 || path.starts_with('/')
+             ? path
+             : (std::filesystem::read_symlink(call.get_descriptor_link(), error) / path).native();
+}
+
+std::vector<pid_t> list_children(pid_t process) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/" + std::to_string(process) + "/task", error);
+       task != std::filesystem::directory_iterator(); task.increment(error)) {
+    std::ifstream list(task->path() / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+// The descendants die first, because this program exits with the command.
+void kill_descendants(pid_t process) {
+  for (const pid_t child : list_children(process)) {
+    ::kill(child, SIGSTOP);
+    kill_descendants(child);
+    ::kill(child, SIGKILL);
+  }
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  if (argument_count < 5) return EXIT_FAILURE;
+  const std::string fault = arguments[1];
+  int remaining_count = std::atoi(arguments[2]);
+  std::vector<unsigned> system_calls;
+  system_calls.reserve(kPathIndices.size());
+  for (const auto& entry : kPathIndices) system_calls.push_back(entry.first);
+  rankscan::test::run_intercepted(system_calls, arguments + 4, [&](const InterceptedCall& call) {
+    if (remaining_count == 0 || !read_path(call).starts_with(arguments[3]) || --remaining_count != 0)
+      return call.continue_call();
+    std::fputs("fault injected\n", stderr);
+    if (fault == "fail") return call.fail_call(EIO);
+    if (fault == "crash") return kill_descendants(::getpid());
+    if (fault == "kill") return static_cast<void>(::kill(static_cast<pid_t>(call.request.pid), SIGKILL));
+    for (const pid_t child : list_children(::getpid())) ::kill(child, SIGTERM);
+    std::thread([call] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(250));
+      call.continue_call();
+    }).detach();
+  });
+}
