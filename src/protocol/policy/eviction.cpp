@@ -69,10 +69,11 @@ std::set<int> list_required_spares(const Membership& current, const PollResult& 
   return host_ids.empty() || keeps_all_output(current, poll_result) ? std::set<int>() : host_ids;
 }
 
-ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result) {
+ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result, bool is_required) {
   ResponseList spares = poll_result.spares;
   std::erase_if(spares, [&](const HostResponse* spare) {
-    return spare->state.is_leaving() || state.get_penalty(spare->peer.host_id).quarantine_ns > 0;
+    const HostPenalty penalty = state.get_penalty(spare->peer.host_id);
+    return spare->state.is_leaving() || (penalty.quarantine_ns > 0 && !(is_required && penalty.is_recallable()));
   });
   return spares;
 }

@@ -24,8 +24,8 @@ bool keeps_all_output(const Membership& current, const PollResult& poll_result);
 // The draining idle hosts without which the job would lose output.
 std::set<int> list_required_spares(const Membership& current, const PollResult& poll_result);
 
-// The idle hosts that are neither leaving nor quarantined.
-ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result);
+// The idle hosts that are neither leaving nor quarantined. `is_required` admits those that are recallable.
+ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result, bool is_required = false);
 
 // reassign_ranks, but no rank moves to a host that is silent, draining or quarantined. The result has `state`.
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const PollResult& poll_result,

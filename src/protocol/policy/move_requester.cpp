@@ -58,7 +58,8 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
     const auto earlier = earlier_hosts.find(peer.host_id);
     const bool is_known = earlier != earlier_hosts.end() && earlier->second.incarnation == peer.incarnation;
     const Nanoseconds delay_ns = std::max(penalty.quarantine_ns, get_probation_time(penalty));
-    idle_hosts_[peer.host_id] = is_known ? earlier->second : Candidate{peer.incarnation, add_duration(now, delay_ns)};
+    idle_hosts_[peer.host_id] =
+        is_known ? earlier->second : Candidate{peer.incarnation, add_duration(now, delay_ns), penalty.is_recallable()};
   }
 }
 
@@ -153,6 +154,11 @@ std::vector<int> MoveRequester::list_eligible_hosts(Nanoseconds now) const {
 std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) const {
   MoveRequest request;
   request.idle_host_ids = list_eligible_hosts(now);
+  if (request.idle_host_ids.empty()) {
+    for (const auto& [host_id, candidate] : idle_hosts_) {
+      if (candidate.is_recallable) request.idle_host_ids.push_back(host_id);
+    }
+  }
   request.is_required = true;
   return request.idle_host_ids.empty() ? std::nullopt : std::optional(request);
 }

@@ -44,6 +44,7 @@ class MoveRequester {
   struct Candidate {
     std::uint64_t incarnation = 0;
     Nanoseconds eligibility_time = 0;
+    bool is_recallable = false;  // See HostPenalty.
   };
 
   [[nodiscard]] SlowHostReport make_report(Nanoseconds now, const SlowHost& host) const;

@@ -132,6 +132,7 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   Nanoseconds slow_duration_ns = 0;
   for (const auto& [host_id, report] : collect_slow_hosts(poll_result)) {
     if (!current.find_host(host_id) || !is_slowness(report.reason)) continue;
+    if (state.get_penalty(host_id).quarantine_ns > 0) continue;  // The job has recalled it.
     if (report.reason == EvictionReason::kSlowCompute && has_inherited_slow_rank(current, state, host_id)) continue;
     if (!has_remaining_steps && report.reason != EvictionReason::kSlowDisk) continue;
     slow_ids.insert(host_id);
@@ -189,7 +190,7 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
   }
   if (request == nullptr || !poll_result.silent_hosts.empty() || (has_slow_host && !request->is_required))
     return std::nullopt;
-  ResponseList idle_hosts = list_usable_spares(state, poll_result);
+  ResponseList idle_hosts = list_usable_spares(state, poll_result, request->is_required);
   std::erase_if(idle_hosts, [&](const HostResponse* host) {
     return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;
   });

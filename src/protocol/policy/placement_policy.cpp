@@ -331,7 +331,9 @@ bool PlacementPolicy::decide_quarantine(const PollResult& poll_result, PolicyDec
   std::vector<std::pair<std::int64_t, int>> crash_counts;  // With the host identifier.
   for (const HostResponse* response : poll_result.hosts) {
     const std::int64_t restart_count = state_.get_penalty(response->peer.host_id).crash_count;
-    crash_counts.emplace_back(restart_count + response->state.condition.crash_count, response->peer.host_id);
+    const bool is_recalled = state_.get_penalty(response->peer.host_id).quarantine_ns > 0;
+    crash_counts.emplace_back(is_recalled ? 0 : restart_count + response->state.condition.crash_count,
+                              response->peer.host_id);
   }
   const auto [greatest_count, host_id] = std::ranges::max(crash_counts);
   const auto median = crash_counts.begin() + (std::ssize(crash_counts) - 1) / 2;

@@ -67,9 +67,14 @@ struct HostPenalty {
   int crash_count = 0;  // Restarts of the host's agent, and returns after which it got ranks again.
   Nanoseconds crash_expiry_ns = 0;
   int quarantine_count = 0;
-  Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks.
+  Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks, unless the job needs it.
   EvictionReason quarantine_reason = EvictionReason::kCrashLoop;
 
+  // A job that waits for a file, a copy or a machine gives the host ranks despite its quarantine, and the host then
+  // keeps them until that ends. Ranks could not work behind a broken link or on a failed disk.
+  [[nodiscard]] bool is_recallable() const {
+    return quarantine_ns > 0 && (quarantine_reason == EvictionReason::kCrashLoop || is_slowness(quarantine_reason));
+  }
   bool operator==(const HostPenalty&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.host_id, self.crash_count, self.crash_expiry_ns, self.quarantine_count, self.quarantine_ns,

@@ -186,6 +186,27 @@ TEST_F(DataSetFault, TheJobNamesAFileOfALostHostAndContinuesOnItsReturn) {
   expect_success();
 }
 
+// The first quarantine lasts 30 s.
+TEST_F(DataSetFault, TheJobDoesNotWaitForTheQuarantineOfAHostWithFiles) {
+  settings_["FILE_HOSTS"] = "3";
+  options_ = "--recover-timeout 20s";
+  start_job_until_gate(3, "parse", 12);
+  std::set<pid_t> killed_leaders;
+  const auto find_leader = [&] {
+    for (const TaskRun& run : list_runs("parse")) {
+      if (run.host == 1 && !killed_leaders.contains(run.process)) return run.process;
+    }
+    return 0;
+  };
+  while (killed_leaders.size() < 3) {
+    ASSERT_TRUE(wait_until([&] { return find_leader() != 0; }));
+    ::kill(*killed_leaders.insert(find_leader()).first, SIGKILL);
+  }
+  wait_for_message(0, "quarantine: host 1");
+  open_gate();
+  expect_success();
+}
+
 TEST_F(DataSetFault, TheWaitForAFileEndsWithTheRecoverTimeout) {
   settings_["FILE_HOSTS"] = "3";
   options_ = "--recover-timeout 4s";

@@ -96,17 +96,23 @@ TEST(IdleHosts, NoHostLosesItsLastRank) {
   for (const int host_id : {0, 1, 2}) EXPECT_TRUE(job.get_latest_membership()->find_host(host_id));
 }
 
-TEST(IdleHosts, AQuarantinedHostGetsRanksOnlyAfterItsQuarantine) {
+TEST(IdleHosts, AQuarantinedHostGetsRanksOnlyIfTheJobNeedsItAndThenKeepsThem) {
   StageJob job(5);
   job.start_job();
-  job.set_needs_idle_hosts(true);
-  for (int crash = 0; crash < 3; ++crash) {
-    job.get_host(2).kill_rank();
-    ASSERT_TRUE(job.run_until_step());
-  }
+  const auto crash_repeatedly = [&] {
+    for (int crash = 0; crash < 3; ++crash) {
+      job.get_host(2).kill_rank();
+      ASSERT_TRUE(job.run_until_step());
+    }
+  };
+  crash_repeatedly();
   ASSERT_FALSE(job.get_latest_membership()->find_host(2));
-  EXPECT_FALSE(job.run_until_host_count(5, kFirstQuarantineNs - 2 * kSecondNs));
-  EXPECT_TRUE(job.run_until_host_count(5));
+  EXPECT_FALSE(job.run_until_host_count(5, kFirstQuarantineNs / 2));
+  job.set_needs_idle_hosts(true);
+  ASSERT_TRUE(job.run_until_host_count(5, 2 * kSecondNs));
+  job.set_needs_idle_hosts(false);
+  crash_repeatedly();
+  EXPECT_TRUE(job.get_latest_membership()->find_host(2));
 }
 
 TEST(IdleHosts, ADrainingHostLeaves) {
