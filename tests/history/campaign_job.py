@@ -22,6 +22,7 @@ SHARED_NAMES = ("output", "export", "closing.csv")
 CRASH_PATTERN = re.compile(r"SIG(ABRT|SEGV|BUS|FPE|ILL)|[Aa]ssertion|terminate called")
 EXPECTED_STATUSES = (0, 143, -signal.SIGKILL, -signal.SIGTERM)  # SIGTERM can precede the launcher's handler.
 REPAIR_TIMEOUT_S = 100
+RECOVER_TIMEOUT_S = 300  # The default of --recover-timeout.
 ERASED_NAME = "erased"  # In a machine's directory: its disk at the latest erasure, where the job cannot find it.
 
 
@@ -185,6 +186,11 @@ class CampaignJob:
         result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
         return result
 
+    def _has_found_no_job(self, machine: int) -> bool:
+        """A launcher that starts after the end waits for the next job, and fails at --recover-timeout."""
+        last_line = self.launchers[machine].error_path.read_text(errors="replace").splitlines()[-1]
+        return "cannot assemble all ranks: waited" in last_line
+
     def _find_crashes(self) -> list[str]:
         return [f"a process of machine {machine} has crashed: {line}" for machine, launcher in self.launchers.items()
                 for line in launcher.error_path.read_text(errors="replace").splitlines() if CRASH_PATTERN.search(line)]
@@ -224,7 +230,8 @@ class CampaignJob:
         statuses = self.get_exit_statuses()
         violations = [] if 0 in statuses else ["no status 0"]
         violations += [f"machine {machine} has " + ("not exited" if status is None else f"the status {status}")
-                       for machine, status in enumerate(statuses) if status not in EXPECTED_STATUSES]
+                       for machine, status in enumerate(statuses) if status not in EXPECTED_STATUSES
+                       and not (status == 1 and self._has_found_no_job(machine))]
         violations += self._find_crashes()
         if 0 not in statuses:
             return violations

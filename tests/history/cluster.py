@@ -14,6 +14,7 @@ from launch import Launch
 from scenarios import Scenario
 
 CREATE_HOSTS = Path(__file__).resolve().parents[1] / "process/network/create-hosts"
+SKIP_EXIT_STATUS = 77  # After NamespacesUnavailable.
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:01"
 
 

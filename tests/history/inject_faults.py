@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from cluster import NamespacesUnavailable
+from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable
 from dense_run import run_dense_recorder
 from exchange_run import run_exchange_recorder
 from faults import FaultInjector
@@ -21,8 +21,6 @@ from recorder_run import run_recorder
 from replay_run import run_replays
 from scenarios import SCENARIOS
 from takeover_run import run_cluster_loops, run_cluster_recorders
-
-SKIP_EXIT_STATUS = 77
 
 
 def run_scenario(name: str, seed: int, fault_count: int, first_fault: int, binary_directory: Path) -> bool:

@@ -18,9 +18,8 @@ from pathlib import Path
 
 from campaign_faults import END_TIMEOUT_S, EXIT_TIMEOUT_S, SINGLE_FAULTS, FaultDriver
 from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput, SmallNightInput, VenueInput
-from campaign_job import CampaignJob
-from cluster import NamespacesUnavailable, create_network
-from inject_faults import SKIP_EXIT_STATUS
+from campaign_job import RECOVER_TIMEOUT_S, CampaignJob
+from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
 from job import wait_until
 
 # The counts of books, steps, ranks and hosts.
@@ -73,7 +72,7 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, arguments: argp
         (inject_single_fault if arguments.single_fault else inject_random_faults)(job, replay_input, generator, seed)
         wait_until(job.has_ended, END_TIMEOUT_S)
         job.network.heal_links()
-        job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
+        job.wait_for_exits(job.machines, RECOVER_TIMEOUT_S + EXIT_TIMEOUT_S)
         statuses = job.get_exit_statuses()
         violations = job.check_result(generator)
         if arguments.repair and not violations:
