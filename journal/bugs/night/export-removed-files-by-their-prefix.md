@@ -17,6 +17,8 @@
 Keeping the listed files was not enough. The plan depends on the host that makes it, and another plan has other names, so the gathered files would all become obsolete. The planning host therefore reuses
 the committed plan, which the record has. If that is no longer feasible, or a gathered copy is damaged, a directory that had all files gets a warning to gather them again.
 
+`ExportJob.AKillAtAnyFsyncLeavesACompleteExportAndAllForeignFiles` kills a replacement at each of its `fsync` calls.
+
 The probe follows the protocol of the output and the data sets, but not their code: the replay links only the public API, and their collective calls are internal.
 
 The id and the file names are those of 0.4.0, so its exports are reused (`RepeatedExport.ReusesTheFilesOfAnEarlierRelease`). A file that 0.4.0 renamed but never listed has no record, and stays with a warning.

@@ -39,30 +39,39 @@ std::set<fs::path> list_data_files(const fs::path& directory) {
   return paths;
 }
 
-// Checks that the directories have one marker, and no files but intact copies of those that it lists. Returns the rows
-// of all listed files.
-Rows read_export(const std::vector<fs::path>& directories) {
-  const std::string marker = read_file(directories.front() / "_export.json");
-  const Json object = Json::parse(marker);
-  std::map<fs::path, std::string> listed_texts;  // By name.
-  Rows rows;
+// Checks the files that the directory's marker lists, and returns their texts by name.
+std::map<fs::path, std::string> read_listed_files(const fs::path& directory) {
+  const Json object = Json::parse(read_file(directory / "_export.json"));
+  std::map<fs::path, std::string> texts;
+  std::size_t row_count = 0;
   for (const Json& file : object["files"]) {
     const fs::path path = fs::path(file["directory"].get<std::string>()) / file["name"].get<std::string>();
-    const std::string text = read_file(path);
+    const std::string& text = texts[path.filename()] = read_file(path);
     EXPECT_EQ(file["xxh3"], fmt::format("{:016x}", replay::hash_bytes(std::as_bytes(std::span(text))))) << path;
     EXPECT_EQ(file["byte_count"], text.size());
     EXPECT_EQ(file["row_count"], split_rows(text).size());
-    rows.merge(split_rows(text));
-    listed_texts[path.filename()] = text;
+    row_count += file["row_count"].get<std::size_t>();
   }
-  EXPECT_EQ(object["row_count"], rows.size());
+  EXPECT_EQ(object["row_count"], row_count);
+  return texts;
+}
+
+Rows read_listed_rows(const fs::path& directory) {
+  Rows rows;
+  for (const auto& [name, text] : read_listed_files(directory)) rows.merge(split_rows(text));
+  return rows;
+}
+
+// Also checks that the directories have one marker, and no files but intact copies of those that it lists.
+Rows read_export(const std::vector<fs::path>& directories) {
+  const std::map<fs::path, std::string> texts = read_listed_files(directories.front());
   for (const fs::path& directory : directories) {
-    EXPECT_EQ(read_file(directory / "_export.json"), marker) << directory;
+    EXPECT_EQ(read_file(directory / "_export.json"), read_file(directories.front() / "_export.json")) << directory;
     for (const fs::path& path : list_data_files(directory)) {
-      EXPECT_TRUE(listed_texts.contains(path.filename()) && read_file(path) == listed_texts[path.filename()]) << path;
+      EXPECT_TRUE(texts.contains(path.filename()) && read_file(path) == texts.at(path.filename())) << path;
     }
   }
-  return rows;
+  return read_listed_rows(directories.front());
 }
 
 class ExportJob : public testing::Test {
@@ -210,6 +219,38 @@ TEST_F(ExportJob, TheExportOfARunWithAnEqualIdentityAndOtherRecordsIsRefused) {
   Subprocess({get_program_path("export_rank")}, {"OUTPUT=" + get_path("other").string(), "OTHER_RECORDS=1"}).wait();
   EXPECT_THAT(run_export("other").standard_error, HasSubstr("holds the export of another run"));
   EXPECT_TRUE(read_export({get_path("export")}) == split_rows(expected_text));
+}
+
+// A new plan replaces a committed export. Each of its changes is followed by an fsync.
+TEST_F(ExportJob, AKillAtAnyFsyncLeavesACompleteExportAndAllForeignFiles) {
+  const fs::path path = get_path("export");
+  const auto run_export = [&](int fsync_count, const char* setting) {
+    return Subprocess({get_program_path("kill_at_fsync"), std::to_string(fsync_count), get_program_path("export_rank")},
+                      {"OUTPUT=" + get_path("reference").string(), "EXPORT=" + path.string(), setting})
+        .wait();
+  };
+  const int first_status = run_export(0, "LARGE_FILES=").exit_status;
+  if (first_status == 77) GTEST_SKIP() << "cannot intercept system calls";
+  ASSERT_EQ(first_status, 0);
+  const std::set<fs::path> earlier_paths = list_data_files(path);
+  // As if release 0.4.0 had written it, so that its plan is not reused.
+  for (const fs::directory_entry& entry : fs::directory_iterator(path / ".rankscan-export")) {
+    if (entry.path().filename() != "id") fs::remove(entry.path());
+  }
+  const fs::path foreign_path = path / "part-0123456789abcdef-00000.parquet";
+  std::ofstream(foreign_path) << "foreign";
+  fs::rename(path, get_path("committed"));
+  for (int fsync_count = 1, exit_status = 1; exit_status != 0 && !HasFailure(); ++fsync_count) {
+    SCOPED_TRACE(fsync_count);
+    fs::remove_all(path);
+    fs::copy(get_path("committed"), path, fs::copy_options::recursive);
+    exit_status = run_export(fsync_count, "LARGE_FILES=1").exit_status;
+    EXPECT_TRUE(read_listed_rows(path) == split_rows(expected_text));
+    ASSERT_EQ(run_export(0, "LARGE_FILES=1").exit_status, 0);
+    EXPECT_TRUE(read_export({path}) == split_rows(expected_text));
+    EXPECT_FALSE(exists(*earlier_paths.begin()));
+    EXPECT_EQ(read_file(foreign_path), "foreign");
+  }
 }
 
 class LostExport : public ExportJob, public testing::WithParamInterface<bool> {};

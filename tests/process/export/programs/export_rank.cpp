@@ -3,6 +3,7 @@
 //   NESTED             If set, the export runs in the loop's on_finish, which a recovery repeats.
 //   RECORDS, METADATA  A file with the bytes of 12 extents, and their metadata. By default the records are Entry.
 //   OTHER_RECORDS      If set, the records differ, although the identity and the carry do not.
+//   LARGE_FILES        If set, a new plan has fewer files.
 //   HOLD, HOLD_FILE    At this point of the export the rank creates the file, and waits until it is removed.
 #include <fmt/core.h>
 
@@ -94,7 +95,7 @@ void run_export(Communicator& communicator) {
       communicator, {.open_output = [&] { return SavedOutput(directories); },
                      .directory = export_path,
                      .content = {replay::ExportFormat::kCsv},
-                     .range_bytes = 16'000,
+                     .range_bytes = get_setting("LARGE_FILES").empty() ? 16'000U : 160'000U,
                      .is_stop_requested = hold_after_rename,
                      .on_progress = hold_in_stage,
                      .attempt_number = get_setting("NESTED").empty() ? 0 : communicator.get_recovery_count(),
