@@ -14,6 +14,16 @@ namespace {
 constexpr std::size_t kReaderThreadCount = 4;  // Of each host. The disk is the limit, not the hash function.
 constexpr std::uint64_t kNoSignature = 0;
 
+void visit_in_parallel(std::size_t count, const std::function<void(std::size_t)>& visit_index) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto visit_remaining_indices = [&] {
+    for (std::size_t index = next_index++; index < count; index = next_index++) visit_index(index);
+  };
+  std::vector<std::future<void>> readers(kReaderThreadCount);
+  for (std::future<void>& reader : readers) reader = std::async(std::launch::async, visit_remaining_indices);
+  for (std::future<void>& reader : readers) reader.get();
+}
+
 }  // namespace
 
 void CopyComparison::start_hashing() {
@@ -55,21 +65,19 @@ std::uint64_t CopyComparison::compare_local_copy(std::size_t task, std::uint64_t
 }
 
 void CopyComparison::compare_other_copies(std::span<const TaskResult> results) {
-  std::atomic<std::size_t> next_task = 0;
-  const auto compare_remaining_files = [&] {
-    for (std::size_t task = next_task++; task < results.size(); task = next_task++) {
-      compare_local_copy(task, decode_intermediate<std::uint64_t>(results[task].summary));
-    }
-  };
-  std::vector<std::future<void>> readers(kReaderThreadCount);
-  for (std::future<void>& reader : readers) reader = std::async(std::launch::async, compare_remaining_files);
-  for (std::future<void>& reader : readers) reader.get();
+  visit_in_parallel(results.size(), [&](std::size_t task) {
+    compare_local_copy(task, decode_intermediate<std::uint64_t>(results[task].summary));
+  });
 }
 
-SideTasks CopyComparison::make_tasks() {
+SideTasks CopyComparison::make_tasks(const IngestOptions& options) {
+  const auto check_results = [this, &options](std::span<const TaskResult> results) {
+    compare_other_copies(results);
+    if (options.on_copies_compared) options.on_copies_compared();
+  };
   SideTasks side{.get_locality = get_locality_,
                  .run_task = [this](std::size_t task) { return encode_fields(compare_local_copy(task, kNoSignature)); },
-                 .check_results = std::bind_front(&CopyComparison::compare_other_copies, this)};
+                 .check_results = check_results};
   for (std::size_t task = 0; task < file_count_; ++task) {
     side.tasks.push_back({plan_.files[task].input.path});
   }
@@ -87,7 +95,31 @@ void compare_all_copies(StageRunner& stages, const InputPlan& plan) {
   CopyComparison comparison(plan, spool, plan.files.size(), get_locality);
   const Stage stage{.name = "compare", .tasks = {}, .is_saved = false, .waits_for_disk = true};
   std::ignore = stages.run_stage(
-      stage, [](const TaskContext& /*context*/) { return false; }, comparison.make_tasks());
+      stage, [](const TaskContext& /*context*/) { return false; }, comparison.make_tasks(stages.get_options()));
+}
+
+std::vector<std::byte> encode_file_versions(const InputPlan& plan, const TradeInput& input) {
+  std::vector<FileVersion> versions;
+  auto file = plan.files.begin();
+  std::size_t empty_count = 0;
+  for (const std::string& path : input.paths) {
+    const bool is_planned = file != plan.files.end() && file->input.path == path;
+    versions.push_back(is_planned ? (file++)->version : plan.empty_file_versions.at(empty_count++));
+  }
+  return encode_fields(versions);
+}
+
+void compare_local_copies(const TradeInput& input, Bytes file_versions) {
+  const auto versions = decode_intermediate<std::vector<FileVersion>>(file_versions);
+  visit_in_parallel(versions.size(), [&](std::size_t index) {
+    const InputFile file = make_input_file(input, index);
+    if (versions[index].ranges.empty()) return;
+    try {
+      CopyVerifier().verify_copy(file.path, file.get_data_path(), versions[index], true);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::no_such_file_or_directory) warn_of_unreadable_copy(file, error.what());
+    }
+  });
 }
 
 }  // namespace rankscan::replay

@@ -24,7 +24,7 @@ class CopyComparison {
   // Any task may call it. A thread then hashes the copies that only this host can verify, while other stages run.
   void start_hashing();
   // Their stage throws InputError on all ranks, with the file's name, if a copy on any host that has ranks differs.
-  [[nodiscard]] SideTasks make_tasks();
+  [[nodiscard]] SideTasks make_tasks(const IngestOptions& options);
 
  private:
   void hash_own_copies(const std::stop_token& stop_token);
@@ -41,5 +41,10 @@ class CopyComparison {
 
 // Collective. The comparison as a stage of its own, for a job that parses nothing. `plan` has the hashes of all files.
 void compare_all_copies(StageRunner& stages, const InputPlan& plan);
+
+// For a host that gets its ranks after those stages. `plan` is that of `input`, and its versions are complete.
+[[nodiscard]] std::vector<std::byte> encode_file_versions(const InputPlan& plan, const TradeInput& input);
+// Throws InputError if this host has a copy that differs from these versions.
+void compare_local_copies(const TradeInput& input, Bytes file_versions);
 
 }  // namespace rankscan::replay

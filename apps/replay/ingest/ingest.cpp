@@ -71,11 +71,17 @@ std::optional<IngestedInput> run_stages(Communicator& communicator, const Ingest
   const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
   StageRunner stages(communicator, options);
   InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
+  const auto add_file_versions = [&](IngestedInput events) {
+    if (!options.on_copies_compared) return events;
+    if (stages.has_one_host()) options.on_copies_compared();
+    events.file_versions = encode_file_versions(plan, options.input);
+    return events;
+  };
   stages.begin_saving();
   if (options.resumes) {
     if (std::optional<IngestedInput> committed = open_events(stages)) {
       compare_all_copies(stages, plan);
-      return committed;
+      return add_file_versions(std::move(*committed));
     }
     if (options.kept_identity_hash && options.kept_identity_hash != hash_event_identity(stages.get_identity()))
       return std::nullopt;
@@ -94,14 +100,15 @@ std::optional<IngestedInput> run_stages(Communicator& communicator, const Ingest
     }
   };
   const Stage stage = blocks.make_stage("pack", blocks.layout.list_block_indices());
-  return write_events(stages, stage, input.get_description(), pack_block);
+  return add_file_versions(write_events(stages, stage, input.get_description(), pack_block));
 }
 
 struct LeaderSummary {
   std::vector<std::string> notices;
   bool is_accepted = false;
+  std::vector<std::byte> file_versions;
 
-  static auto get_fields(auto& self) { return std::tie(self.notices, self.is_accepted); }
+  static auto get_fields(auto& self) { return std::tie(self.notices, self.is_accepted, self.file_versions); }
 };
 
 // Only each host's leader derives the layouts between the stages. Any other rank gets the notices at the end.
@@ -121,7 +128,8 @@ std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, c
       std::optional<IngestedInput> input = run_stages(communicator, leader_options);
       if (!input) return {};
       const bool is_accepted = options.accept_input && options.accept_input(*input);
-      return {encode_fields(LeaderSummary{std::move(notices), is_accepted}), std::move(input->events)};
+      return {encode_fields(LeaderSummary{std::move(notices), is_accepted, std::move(input->file_versions)}),
+              std::move(input->events)};
     } catch (...) {
       own_error = std::current_exception();
       throw;
@@ -141,12 +149,13 @@ std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, c
     throw;
   }
   if (!result.data_set) return std::nullopt;
-  const auto summary = decode_intermediate<LeaderSummary>(result.summary);
+  auto summary = decode_intermediate<LeaderSummary>(result.summary);
   for (const std::string& notice : summary.notices) {
     if (!is_leader && options.input.on_notice) options.input.on_notice(notice);
   }
   IngestedInput input = describe_event_set(std::move(result.data_set.value()));
   input.is_accepted = summary.is_accepted;
+  input.file_versions = std::move(summary.file_versions);
   return input;
 }
 

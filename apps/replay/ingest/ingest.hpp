@@ -46,6 +46,9 @@ struct IngestOptions {
   // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
   // reads no event, and its result becomes IngestedInput::is_accepted.
   std::function<bool(const IngestedInput&)> accept_input{};
+  // Called on one rank of each host whose copies of the files have been compared. If it is set, the result has the
+  // file_versions with which any other host can do that later.
+  std::function<void()> on_copies_compared{};
   std::function<bool()> is_stop_requested{};
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void(const StageStatistics&)> on_statistics{};
@@ -57,7 +60,8 @@ struct IngestedInput {
   InputMetadata metadata;
   bool has_default_steps = false;  // As in InputDescription.
   bool is_accepted = false;
-  bool is_temporary = false;  // It is in IngestOptions::temporary_directory.
+  bool is_temporary = false;               // It is in IngestOptions::temporary_directory.
+  std::vector<std::byte> file_versions{};  // For compare_local_copies.
   // Removes the scratch directory while the job continues. The last copy of this object waits for it.
   std::shared_ptr<std::jthread> cleanup{};
 };

@@ -63,10 +63,7 @@ class InputPlanner {
         input_(stages.get_options().input),
         hashing_(hashing),
         plan_{input_.schema, input_.limits, hashing != ContentHashing::kNone} {
-    for (const std::string& path : input_.paths) {
-      const auto copy = input_.pipe_copies.find(path);
-      files_.push_back({.path = path, .data_path = copy != input_.pipe_copies.end() ? copy->second : ""});
-    }
+    for (std::size_t index = 0; index < input_.paths.size(); ++index) files_.push_back(make_input_file(input_, index));
     plan_.kept_column_names = input_.schema.get_kept_names();
   }
 
@@ -216,6 +213,7 @@ class InputPlanner {
     if (!plan_.error.empty() && !survey.description.column_summary.empty()) {
       plan_.error_notice = fmt::format("{}: {}", input.path, survey.description.column_summary);
     }
+    if (survey.kind == SourceKind::kEmpty) plan_.empty_file_versions.push_back(survey.version);
     if (!plan_.error.empty() || survey.kind == SourceKind::kEmpty) return;
     const bool is_stored = survey.kind == SourceKind::kOtherFormat;
     if (survey.is_divisible) divisible_files_.emplace_back(plan_.files.size(), survey.get_row_bytes());
@@ -323,6 +321,12 @@ RunIdentity InputPlan::make_identity(const TradeInput& input) const {
 InputPlan plan_input(StageRunner& stages, ContentHashing hashing) {
   check_schema(stages.get_options().input.schema);
   return InputPlanner(stages, hashing).make_plan();
+}
+
+InputFile make_input_file(const TradeInput& input, std::size_t path_index) {
+  const std::string& path = input.paths[path_index];
+  const auto copy = input.pipe_copies.find(path);
+  return {.path = path, .data_path = copy != input.pipe_copies.end() ? copy->second : ""};
 }
 
 bool is_file_available(const InputFile& file, bool has_one_host) {

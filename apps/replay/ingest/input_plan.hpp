@@ -50,6 +50,7 @@ struct InputPlan {
   std::vector<std::string> kept_column_names{};
   std::uint64_t estimated_row_count = 0;
   std::uint64_t options_hash = 0;
+  std::vector<FileVersion> empty_file_versions{};  // Of those that `files` omits, in order.
 
   // Of the options, and of the contents as far as the versions cover them.
   [[nodiscard]] RunIdentity make_identity(const TradeInput& input) const;
@@ -58,6 +59,7 @@ struct InputPlan {
 // Throws InputError for a list of files that is invalid as a whole.
 [[nodiscard]] InputPlan plan_input(StageRunner& stages, ContentHashing hashing);
 
+[[nodiscard]] InputFile make_input_file(const TradeInput& input, std::size_t path_index);
 // Whether this host may read its copy; if not, errno has the cause. A job of one host must not wait for a missing file,
 // so all its files count as available.
 [[nodiscard]] bool is_file_available(const InputFile& file, bool has_one_host);

@@ -36,7 +36,7 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
   error_.add_error(joined_.summary.error);
   error_.add_error(compare_file_boundaries(stages, parsed_));
   CheckedEvents events = check_histories(stages, blocks_, ShuffleRetention::kReplicated,
-                                         parsed_.get_copy_comparison().make_tasks(), error_);
+                                         parsed_.get_copy_comparison().make_tasks(stages.get_options()), error_);
   joined_.summary.add_summary(events.join_summary);
   // After a read error, the rest of the input may have the trade.
   if (!parsed_.get_error().has_error()) {

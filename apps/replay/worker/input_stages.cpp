@@ -3,7 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
+#include "rankscan/builtin_operators.hpp"
+#include "replay/ingest/copy_comparison.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
@@ -19,10 +23,11 @@ constexpr std::uint64_t kMinCheckTaskEventCount = 1 << 20;
 }  // namespace
 
 InputStages::InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan,
-                         TaskOptions callbacks, std::function<void(std::string_view)> on_notice)
+                         ReplayMonitor& monitor, TaskOptions callbacks, std::function<void(std::string_view)> on_notice)
     : communicator_(communicator),
       config_(config),
       plan_(plan),
+      monitor_(monitor),
       callbacks_(std::move(callbacks)),
       trade_input_(decode_trade_input(read_whole_file(config.trade_input_file))) {
   trade_input_.on_notice = std::move(on_notice);
@@ -31,7 +36,7 @@ InputStages::InputStages(Communicator& communicator, const ReplayConfig& config,
 std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_other_launchers) {
   const InputForm form = config_.input_form;
   auto input =
-      std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files()
+      std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files(has_other_launchers)
                                             : form == InputForm::kShards       ? open_shards()
                                                                          : import_legacy_shards(has_other_launchers));
   if (input->is_temporary) temporary_sets_.push_back(input->events);
@@ -77,7 +82,7 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .on_statistics = callbacks_.on_statistics};
 }
 
-IngestedInput InputStages::ingest_files() {
+IngestedInput InputStages::ingest_files(bool has_other_launchers) {
   // The step loop tells a run of this job from another one, but only after the conversion has changed the directory.
   const bool has_unresumed_run = plan_.has_run != 0 && plan_.is_resumed == 0;
   if (has_unresumed_run && plan_.has_event_set == 0) {
@@ -106,7 +111,26 @@ IngestedInput InputStages::ingest_files() {
       return false;  // The stage `check` meets it again, and reports it on all ranks.
     }
   };
-  return ingest_trades(communicator_, options);
+  if (has_other_launchers) options.on_copies_compared = [this] { monitor_.on_copies_compared(); };
+  IngestedInput input = ingest_trades(communicator_, options);
+  file_versions_ = std::exchange(input.file_versions, {});
+  return input;
+}
+
+void InputStages::compare_late_copies() {
+  if (file_versions_.empty()) return;
+  const auto is_compared = [this] { return monitor_.get_progress().has_compared_copies.load(); };
+  std::array<std::uint64_t, 1> has_late_host{is_compared() ? 0U : 1U};
+  communicator_.all_reduce(has_late_host, has_late_host, make_max_operator<std::uint64_t>()).throw_if_failed();
+  if (has_late_host[0] == 0) return;
+  TaskOptions options = callbacks_;
+  options.stage = "compare late copies";
+  options.commit_results = [&](std::span<const TaskResult> /*results*/) {
+    if (!is_compared()) compare_local_copies(trade_input_, file_versions_);
+    monitor_.on_copies_compared();
+  };
+  run_tasks(
+      communicator_, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, options);
 }
 
 IngestedInput InputStages::open_shards() {

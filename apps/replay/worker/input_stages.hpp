@@ -8,23 +8,26 @@
 #include "replay/config.hpp"
 #include "replay/ingest/ingest.hpp"
 #include "replay/worker/job_plan.hpp"
+#include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::replay {
 
 class InputStages {
  public:
-  // `config` and `communicator` outlive this object. `callbacks` has those of every stage.
-  InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan, TaskOptions callbacks,
-              std::function<void(std::string_view)> on_notice);
+  // `communicator`, `config` and `monitor` outlive this object. `callbacks` has those of every stage.
+  InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan, ReplayMonitor& monitor,
+              TaskOptions callbacks, std::function<void(std::string_view)> on_notice);
 
   // Collective. The set has config.step_count steps and config.partition_count partitions, unless those are 0.
   // Throws Error or InputError on all ranks.
   [[nodiscard]] std::shared_ptr<const IngestedInput> prepare_event_set(bool has_other_launchers);
+  // Collective. Compares the trade files of each host that has got its ranks after the conversion. Throws Error.
+  void compare_late_copies();
   // Every rank calls it after the job's last stage.
   void remove_temporary_sets() const;
 
  private:
-  [[nodiscard]] IngestedInput ingest_files();
+  [[nodiscard]] IngestedInput ingest_files(bool has_other_launchers);
   [[nodiscard]] IngestedInput open_shards();
   [[nodiscard]] IngestedInput import_legacy_shards(bool has_other_launchers);
   [[nodiscard]] std::uint64_t select_step_count(const IngestedInput& input) const;
@@ -39,8 +42,10 @@ class InputStages {
   Communicator& communicator_;
   const ReplayConfig& config_;
   JobPlan plan_;
+  ReplayMonitor& monitor_;
   TaskOptions callbacks_;
   TradeInput trade_input_;
+  std::vector<std::byte> file_versions_;  // Empty unless a further host can have trade files.
   std::vector<DataSet> temporary_sets_;
 };
 

@@ -104,6 +104,7 @@ struct ReplayProgress {
   std::atomic<bool> is_verification_required;  // A host that has had ranks in this job has --verify.
   std::atomic<Verification> verification;
   std::atomic<double> verify_seconds;
+  std::atomic<bool> has_compared_copies;  // Of the trade files, with the versions that the job has converted.
   std::atomic<bool> has_closing_file;
   // Of the latest markers that this launcher's ranks may have written, as a ring.
   std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
@@ -164,6 +165,8 @@ class ReplayMonitor {
     progress_.partition_count = partition_count;
   }
 
+  // The process that runs this host's tasks calls these two.
+  void on_copies_compared() noexcept { progress_.has_compared_copies = true; }
   void on_marker(std::uint64_t hash) noexcept {
     progress_.marker_hashes[progress_.marker_count++ % progress_.marker_hashes.size()] = hash;
   }

@@ -104,7 +104,7 @@ class ReplayWorker {
     const auto print_notice = [this](std::string_view notice) {
       if (monitor_.claim_notices(communicator_.rank())) print_diagnostic(notice);
     };
-    input_stages_.emplace(communicator_, config_, plan, make_stage_callbacks(), print_notice);
+    input_stages_.emplace(communicator_, config_, plan, monitor_, make_stage_callbacks(), print_notice);
     config_.input.event_set = input_stages_->prepare_event_set(options_.reports_on_each_host);
     config_.step_count = config_.input.event_set->events.get_step_count();
     config_.partition_count = config_.input.event_set->events.get_partition_count();
@@ -264,6 +264,7 @@ class ReplayWorker {
         final_tasks_.check_output(is_reporter_, std::bind_front(options_.check_finished_output, config_));
       });
     }
+    if (input_stages_) input_stages_->compare_late_copies();
     if (samples_) verify_result(result);
     const auto write_closing_file = [&] {
       enter_stage("closing");

@@ -1,5 +1,6 @@
 // One command on each host goes from delivered files to records, closing books and an export.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -376,6 +377,39 @@ TEST_F(Night, ExportFilesThatAreLostWhileTheBooksAreWrittenAreWrittenAgain) {
   }
   fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(2, "closing.csv")});
   expect_complete_night();
+}
+
+// Host 2 starts with a corrected copy, after the other two have converted the files.
+class NightWithLateCopy : public Night {
+ protected:
+  void start_late_host() {
+    for (int file = 0; file < kFileCount; ++file) std::ofstream(get_path(0, get_file_name(file))) << make_trades(file);
+    std::string trades = make_trades(5);
+    trades[trades.size() - 2] ^= 1;
+    std::ofstream(get_path(2, "part-5.csv")) << trades;
+    block_closing_file(0);
+    for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
+    ASSERT_TRUE(wait_until([&] { return exists(get_path(1, "closing.csv")); }));
+    start_host(2, "--start-timeout 1s");
+    ASSERT_TRUE(wait_for_message(2, "waits as a spare"));
+  }
+};
+
+TEST_F(NightWithLateCopy, ItFailsTheJobOnceItsHostHasRanks) {
+  start_late_host();
+  kill_process_tree(*launchers_[1]);
+  launchers_.extract(1).mapped()->wait();
+  expect_failed_night("part-5.csv has changed while it was read, or its copies");
+}
+
+using KnownIssueNightWithLateCopy = NightWithLateCopy;
+
+// Only a rank can read a file for the job.
+TEST_F(KnownIssueNightWithLateCopy, ItFailsTheJobAlthoughItsHostNeverHasRanks) {
+  start_late_host();
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
+  const int exit_status = launchers_[0]->wait().exit_status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "Which is: 0");
 }
 
 // After a complete night, hosts 0 and 1 run a further job, which host 2 joins only as a spare.
