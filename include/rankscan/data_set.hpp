@@ -41,10 +41,11 @@ struct DataSetOptions : TaskOptions {
   // Cells that lose all their copies are then written again, before any later stage or loop continues.
   bool is_recomputable = false;
   // Reuse an earlier job's set that has this identity, these counts and these task names. If the identity is empty,
-  // nothing shows that the input is unchanged, so such a set is written again instead.
+  // nothing shows that the input is unchanged, so such a set is written again and replaced.
   bool resume = false;
-  bool replaces_other_set = false;  // A durable set that is not reused is removed first. Otherwise it is refused.
-  std::string metadata{};           // Opaque to the library.
+  // A durable set that is not reused is removed once this one is committed. Otherwise it is refused.
+  bool replaces_other_set = false;
+  std::string metadata{};                                          // Opaque to the library.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);  // As in OutputOptions.
 };
 
@@ -131,7 +132,7 @@ class RANKSCAN_EXPORT DataSet {
   [[nodiscard]] bool is_local(std::uint64_t partition) const;
   [[nodiscard]] DataSetReader make_reader(const DataSetReaderOptions& options = {}) const;
   // Removes the set's files, and the directory if that is then empty. Every rank calls it, once the last stage or loop
-  // that reads the set has returned. It does not communicate.
+  // that reads the set has returned. It does not communicate, and keeps any other set of the directory.
   void remove() const;
 
   [[nodiscard]] const std::shared_ptr<input::DataSetState>& get_state() const noexcept { return state_; }
@@ -140,9 +141,10 @@ class RANKSCAN_EXPORT DataSet {
   std::shared_ptr<input::DataSetState> state_;
 };
 
-// Collective, and a stage like run_tasks. It returns once every cell is synchronised on copy_count machines or on a
-// shared file system. Of a set that this job has committed, or that it resumes, it runs only the tasks whose cells are
-// lost. A task can run several times, on any host. It must then append the same bytes in the same order and set the
+// Collective, and a stage like run_tasks. It returns once every cell is synchronised and read back, on copy_count
+// machines or on a shared file system. Of a set that this job has committed, or that it resumes, it runs only the tasks
+// whose cells are lost or damaged.
+// A task can run several times, on any host. It must then append the same bytes in the same order and set the
 // same summary; otherwise all ranks throw Error(kMismatch).
 RANKSCAN_EXPORT DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                        const std::function<void(DataSetWriter&)>& write_task,
@@ -155,7 +157,9 @@ struct OpenDataSetOptions {
   // If the set is committed but no host has some partition: wait for such a host up to the recover timeout, and then
   // throw Error(kUnavailable), instead of returning nullopt.
   bool waits_for_partitions = false;
-  std::string stage = "open";  // As in TaskOptions. Two calls of a program need different names or identities.
+  // As in TaskOptions. Two calls of a program need different names, identities or directories. A restarted rank that
+  // omits a call needs one of the first two.
+  std::string stage = "open";
   std::function<bool()> is_stop_requested{};
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
 };

@@ -22,7 +22,7 @@ DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork
     : options_(std::move(options)),
       files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
       remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())),
-      removed_sets_(network ? network->get_removed_sets() : std::make_shared<RemovedSets>()) {
+      history_(network ? network->get_set_history() : std::make_shared<SetHistory>()) {
   remote_->assign_set_id(options_.set_id);
 }
 
@@ -63,7 +63,7 @@ void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
   select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
-  removed_sets_->erase_set(files_->get_path(), origin_id_);
+  if (options_.is_durable) history_->add_set(files_->get_path(), origin_id_);
   files_->set_damage_handler([weak_repair = std::weak_ptr(repair_), remote = remote_, record = record_,
                               options = make_store_options({})](const std::shared_ptr<SetFiles>& files,
                                                                 const std::string& stem) {
@@ -140,7 +140,7 @@ void DataSetState::remove(bool removes_directory) {
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
   const bool is_remembered = record_ && options_.is_durable;
   if (placement && !placement->layout->is_leader) {
-    if (is_remembered) removed_sets_->add_set(files_->get_path(), origin_id_, {});
+    if (is_remembered) history_->add_removal(files_->get_path(), origin_id_, {}, {});
     return files_->clear_catalog();
   }
   std::vector<std::uint64_t> origin_ids = record_ ? record_->replaced_origin_ids : std::vector<std::uint64_t>();
@@ -159,7 +159,7 @@ void DataSetState::remove(bool removes_directory) {
     files->clear_catalog();
   };
   const std::shared_future<void> removal = get_worker({}).submit_job(remove_files);
-  if (is_remembered) removed_sets_->add_set(files_->get_path(), origin_id_, removal);
+  if (is_remembered) history_->add_removal(files_->get_path(), origin_id_, removal, options_.io_timeout);
   if (placement && placement->layout->rank_count > 1) {
     removal.wait_for(kRemovalWaitTime);
   } else {

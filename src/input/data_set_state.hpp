@@ -9,8 +9,8 @@
 #include "input/copy_restoration.hpp"
 #include "input/leader_run.hpp"
 #include "input/remote_copies.hpp"
-#include "input/removed_sets.hpp"
 #include "input/set_files.hpp"
+#include "input/set_history.hpp"
 #include "input/set_record.hpp"
 
 namespace rankscan::input {
@@ -101,7 +101,7 @@ class DataSetState {
   std::shared_ptr<CopyServer> server_;
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
-  std::shared_ptr<RemovedSets> removed_sets_;
+  std::shared_ptr<SetHistory> history_;
   std::shared_ptr<DamageRepair> repair_ = std::make_shared<DamageRepair>();
   std::uint64_t origin_id_ = 0;
   std::shared_ptr<SetClaim> claim_;

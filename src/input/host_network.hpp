@@ -23,7 +23,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   // The communicators that share this object are open one at a time.
   void set_reporter(const std::shared_ptr<LoopReporter>& reporter);
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
-  [[nodiscard]] const std::shared_ptr<RemovedSets>& get_removed_sets() const noexcept { return removed_sets_; }
+  [[nodiscard]] const std::shared_ptr<SetHistory>& get_set_history() const noexcept { return set_history_; }
   // True on a rank that has lost no election yet, and so may be a leader.
   [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
@@ -94,7 +94,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   void publish_copies(std::span<const std::shared_ptr<DataSetState>> located_sets);
 
   std::uint64_t process_id_ = generate_random_id();
-  std::shared_ptr<RemovedSets> removed_sets_ = std::make_shared<RemovedSets>();
+  std::shared_ptr<SetHistory> set_history_ = std::make_shared<SetHistory>();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
   std::vector<std::weak_ptr<DataSetState>> sets_;     // In the order of their commits.

@@ -3,10 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 
 #include "loop/exception_status.hpp"
-#include "storage/format/checksum.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -90,8 +88,7 @@ std::vector<std::byte> LeaderProgram::run_stage(const StageDescription& descript
 }
 
 std::uint64_t LeaderProgram::allocate_origin_id(std::uint64_t stage_key) {
-  const std::array words{origin_id_, stage_key, call_counts_[stage_key]++};
-  return storage::compute_checksum(std::as_bytes(std::span(words)));
+  return derive_origin_id(origin_id_, {stage_key, call_counts_[stage_key]++});
 }
 
 void LeaderProgram::report_agreed_error() const {

@@ -2,7 +2,10 @@
 
 #include <set>
 
+#include "context/loop_state.hpp"
+#include "stage/leader_program.hpp"
 #include "stage/record_search.hpp"
+#include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
 #include "system/random_id.hpp"
 
@@ -23,14 +26,39 @@ std::optional<Result> poll_optional_job(const input::DirectoryWorker& worker, st
   return Result();
 }
 
+struct HostPath {
+  int host_id = 0;
+  std::uint64_t path_hash = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.path_hash); }
+};
+
+struct OpenResult {
+  std::vector<HostPath> paths{};  // Of a call without a name.
+  std::optional<SetResult> set{};
+
+  static auto get_fields(auto& self) { return std::tie(self.paths, self.set); }
+};
+
 class SetOpener {
  public:
   SetOpener(Communicator& communicator, const std::filesystem::path& directory, const OpenDataSetOptions& options)
       : communicator_(communicator), directory_(directory), options_(options) {
     description_.key_settings = options.identity.value_or(RunIdentity());
     description_.key_settings.emplace_back("operation", options.identity ? "open by identity" : "open");
+    // A path may differ between the hosts, so its number tells such calls apart.
+    is_numbered_ = !options.identity && options.stage == OpenDataSetOptions().stage &&
+                   LeaderProgram::find_current(communicator) == nullptr;
+    if (is_numbered_) {
+      const std::size_t number =
+          input::get_host_network(communicator)
+              ->get_set_history()
+              ->assign_path_number(hash_position(detail::get_loop_state(communicator)), directory);
+      description_.key_settings.emplace_back("number of the directory", std::to_string(number + 1));
+    }
     description_.other_settings = {{"waits_for_partitions option", options.waits_for_partitions ? "set" : "not set"}};
     description_.check_arguments = [this] {
+      has_joined_attempt_ = true;
       if (directory_.empty()) throw std::invalid_argument("the data set's directory is an empty path");
     };
   }
@@ -38,10 +66,11 @@ class SetOpener {
   std::optional<DataSet> open_set() {
     const std::vector<std::byte> bytes =
         run_leader_stage(communicator_, description_, nullptr, std::bind_front(&SetOpener::run_attempt, this));
-    if (bytes.empty()) return std::nullopt;
-    auto result = input::decode_message<SetResult>(bytes);
-    prepare_state(result.record);
-    return adopt_set(communicator_, state_, std::move(result));
+    auto result = input::decode_message<OpenResult>(bytes);
+    check_same_path(result.paths);
+    if (!result.set) return std::nullopt;
+    prepare_state(result.set->record);
+    return adopt_set(communicator_, state_, std::move(*result.set));
   }
 
  private:
@@ -81,7 +110,7 @@ class SetOpener {
       if (found) records = std::move(*found);
       return found ? std::optional(summarize_records(records)) : std::nullopt;
     });
-    find_removed_sets(context, directory_, summaries);
+    gather_set_statuses(context, directory_, summaries);
     if (is_identity_ambiguous(summaries)) return nullptr;
     return select_record(context, directory_, summaries, records,
                          [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
@@ -109,7 +138,7 @@ class SetOpener {
     return complete.get_complement(record->definition.partition_count);
   }
 
-  std::vector<std::byte> run_attempt(const input::LeaderContext& context) {
+  std::optional<SetResult> find_set(const input::LeaderContext& context) {
     const std::shared_ptr<const input::SetRecord> record = find_record(context);
     if (!record) return {};
     prepare_state(*record);
@@ -117,7 +146,7 @@ class SetOpener {
     state_->assign_set_id(set_id);
     state_->select_committed_files(*record);
     const input::PartitionSet missing = locate_copies(context, record);
-    if (missing.get_ranges().empty()) return encode_fields(SetResult{set_id, *record});
+    if (missing.get_ranges().empty()) return SetResult{set_id, *record};
     if (!options_.waits_for_partitions) return {};
     const bool has_absent_hosts = context.layout->own_host.resources.has_absent_hosts;
     const std::string description = fmt::format(
@@ -129,12 +158,33 @@ class SetOpener {
     context.wait_for_recovery(description, wait_deadline_);
   }
 
+  std::vector<std::byte> run_attempt(const input::LeaderContext& context) {
+    const HostPath own{context.layout->leaders[context.layout->own_index].host_id,
+                       storage::hash_text(directory_.native())};
+    std::vector<HostPath> paths = is_numbered_ ? context.group.gather_values(own) : std::vector<HostPath>();
+    return encode_fields(OpenResult{std::move(paths), find_set(context)});
+  }
+
+  // A restarted rank that has omitted a call would get that call's result for its next one.
+  void check_same_path(std::span<const HostPath> paths) const {
+    const int host_id = detail::get_loop_state(communicator_).storage_host.host_id;
+    const auto path = std::ranges::find(paths, host_id, &HostPath::host_id);
+    if (has_joined_attempt_ || path == paths.end() || path->path_hash == storage::hash_text(directory_.native()))
+      return;
+    throw Error(StatusCode::kMismatch,
+                fmt::format("the restarted rank {} opens the data set in {}, but its host has opened another directory "
+                            "at this point; repeat all calls, or give each its own stage or identity",
+                            communicator_.rank(), directory_.native()));
+  }
+
   Communicator& communicator_;
   const std::filesystem::path& directory_;
   const OpenDataSetOptions& options_;
   StageDescription description_{.name = options_.stage, .is_stop_requested = options_.is_stop_requested};
   std::shared_ptr<input::DataSetState> state_;
   std::optional<Nanoseconds> wait_deadline_;
+  bool is_numbered_ = false;
+  bool has_joined_attempt_ = false;
 };
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <ranges>
-#include <set>
 
 #include "context/loop_state.hpp"
 
@@ -23,26 +22,29 @@ std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> r
   return summaries;
 }
 
-void find_removed_sets(const input::LeaderContext& context, const std::filesystem::path& directory,
-                       std::span<std::vector<RecordSummary>> summaries) {
+void gather_set_statuses(const input::LeaderContext& context, const std::filesystem::path& directory,
+                         std::span<std::vector<RecordSummary>> summaries) {
   if (std::ranges::all_of(summaries, &std::vector<RecordSummary>::empty)) return;
   const std::string path = storage::Directory(storage::get_kernel_file_system(), directory).get_path();
-  std::vector<std::uint64_t> own_ids;
+  std::map<std::uint64_t, std::size_t> indices;  // By origin.
+  std::vector<input::SetStatus> own_statuses;
   for (const RecordSummary& summary : summaries | std::views::join) {
-    if (std::ranges::count(own_ids, summary.origin_id) == 0 &&
-        context.network.get_removed_sets()->contains_set(path, summary.origin_id))
-      own_ids.push_back(summary.origin_id);
+    if (indices.try_emplace(summary.origin_id, own_statuses.size()).second) {
+      own_statuses.push_back(context.network.get_set_history()->get_status(path, summary.origin_id));
+    }
   }
-  std::set<std::uint64_t> ids;
-  for (const std::vector<std::uint64_t>& host_ids : context.group.gather_values(own_ids))
-    ids.insert(host_ids.begin(), host_ids.end());
-  for (RecordSummary& summary : summaries | std::views::join) summary.is_removed = ids.contains(summary.origin_id);
+  std::vector<input::SetStatus> statuses = own_statuses;
+  for (const std::vector<input::SetStatus>& others : context.group.gather_values(own_statuses)) {
+    std::ranges::transform(statuses, others, statuses.begin(),
+                           [](auto own, auto other) { return std::max(own, other); });
+  }
+  for (RecordSummary& summary : summaries | std::views::join) summary.status = statuses[indices[summary.origin_id]];
 }
 
 bool is_obsolete(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries) {
-  return summary.is_removed || std::ranges::any_of(summaries | std::views::join, [&](const RecordSummary& other) {
-           return input::is_replaced_by(summary, other);
-         });
+  return summary.status == input::SetStatus::kRemoved ||
+         std::ranges::any_of(summaries | std::views::join,
+                             [&](const RecordSummary& other) { return input::is_replaced_by(summary, other); });
 }
 
 std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext& context, const std::string& path,

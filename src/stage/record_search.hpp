@@ -16,7 +16,7 @@ struct RecordSummary {
   std::vector<input::IdentityEntry> settings{};  // SetDefinition::list_settings, which begins with the identity.
   std::uint64_t identity_count = 0;
   std::vector<std::uint64_t> replaced_origin_ids{};
-  bool is_removed = false;  // By this job. It is not sent.
+  input::SetStatus status = input::SetStatus::kUnknown;  // It is not sent.
 
   [[nodiscard]] RunIdentity list_settings() const;
   static auto get_fields(auto& self) {
@@ -27,9 +27,9 @@ struct RecordSummary {
 
 [[nodiscard]] std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records);
 
-// Collective. Sets `is_removed` in the summaries of the sets that any leader has removed from its `directory`.
-void find_removed_sets(const input::LeaderContext& context, const std::filesystem::path& directory,
-                       std::span<std::vector<RecordSummary>> summaries);
+// Collective. Sets each summary's `status` to the greatest that any leader knows for its `directory`.
+void gather_set_statuses(const input::LeaderContext& context, const std::filesystem::path& directory,
+                         std::span<std::vector<RecordSummary>> summaries);
 // True if the job has removed the set, or if a record of any host replaces it.
 [[nodiscard]] bool is_obsolete(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries);
 

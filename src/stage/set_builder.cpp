@@ -147,7 +147,7 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   const DirectoryReport& first_report = found_report != reports.end() ? *found_report : reports.front();
   std::vector<std::vector<RecordSummary>> summaries;
   for (const DirectoryReport& report : reports) summaries.push_back(report.records);
-  find_removed_sets(context, options_.directory, summaries);
+  gather_set_statuses(context, options_.directory, summaries);
   const auto is_own = [&](const RecordSummary& summary) {
     return summary.key == key && (first_report.has_origin ? summary.origin_id == first_report.origin_id
                                                           : std::ranges::count(reports, summary.origin_id,
@@ -155,6 +155,11 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   };
   const auto is_resumable = [&](const RecordSummary& summary) {
     return summary.key == key && is_resumed && !definition_.identity.empty() && !is_obsolete(summary, summaries);
+  };
+  // Once all ranks have restarted, the program repeats its earlier calls.
+  const auto is_from_later_call = [&](const RecordSummary& summary) {
+    return !context.layout->is_subgroup && summary.status == input::SetStatus::kUnknown &&
+           have_same_writer(summary.origin_id, first_report.own_origin_id);
   };
   const std::string path = options_.directory;
   std::shared_ptr<const input::SetRecord> record = select_record(context, path, summaries, own_records, is_own);
@@ -174,10 +179,10 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   for (std::size_t host = 0; host < summaries.size(); ++host) {
     for (const RecordSummary& summary : summaries[host]) {
       if (summary.origin_id == origin_id || is_resumable(summary)) continue;
-      if (replaces_other_set || summary.is_removed || (summary.key == key && is_resumed)) {
+      if (replaces_other_set || summary.status == input::SetStatus::kRemoved || (summary.key == key && is_resumed)) {
         replaced_ids.insert(summary.origin_id);
         replaces_own_key = replaces_own_key || summary.key == key;
-      } else if (is_new && !record && !is_obsolete(summary, summaries)) {
+      } else if (is_new && !record && !is_obsolete(summary, summaries) && !is_from_later_call(summary)) {
         // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
         const std::string location = describe_location(*context.layout, path, host);
         throw input::AgreedError(
@@ -230,8 +235,8 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
                                    options_.replaces_other_set};
   const std::vector<DirectoryReport> reports = gather_job_results(
       context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1, report = own_report,
-                removed_sets = context.network.get_removed_sets()](const storage::Directory& directory) mutable {
-        if (!removed_sets->wait_for_removal(directory.get_path(), report.own_origin_id, set.io_timeout)) {
+                history = context.network.get_set_history()](const storage::Directory& directory) mutable {
+        if (!history->wait_for_removal(directory.get_path(), report.own_origin_id, set.io_timeout)) {
           throw std::runtime_error(
               fmt::format("the removal of a data set in {} exceeds the I/O timeout", directory.get_path()));
         }

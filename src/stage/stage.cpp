@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <array>
 #include <optional>
 
 #include "context/loop_state.hpp"
@@ -27,6 +26,8 @@ using Attempt = std::function<std::vector<std::byte>(input::HostRounds&, input::
 
 // A broken link, or a task that always requests a recovery, fails every attempt.
 constexpr int kMaxTimeoutCount = 10;
+// The bits of an origin that depend only on the job and the members.
+constexpr std::uint64_t kWriterMask = UINT64_MAX << 40U;
 
 loop::LoopConfiguration describe_configuration(const StageDescription& description) {
   loop::LoopConfiguration configuration{.settings = {{"stage", description.name}}, .has_identity = true};
@@ -206,10 +207,20 @@ std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage
   }
   const detail::LoopState& state = detail::get_loop_state(communicator);
   // A loop repeats its callbacks without a mark, and run_stage_attempts refuses two equal stages in them.
-  const std::array words{
-      state.job_id, stage_key,
-      state.is_in_loop ? state.loop_key : state.allocate_call_key(fmt::format("set {:016x}", stage_key))};
-  return storage::compute_checksum(std::as_bytes(std::span(words)));
+  const std::uint64_t call_key =
+      state.is_in_loop ? state.loop_key : state.allocate_call_key(fmt::format("set {:016x}", stage_key));
+  const std::uint64_t writer_id =
+      storage::compute_checksum(std::as_bytes(std::span(&state.member_hash, 1)), state.job_id);
+  return derive_origin_id(writer_id, {stage_key, call_key});
+}
+
+std::uint64_t derive_origin_id(std::uint64_t origin_id, std::array<std::uint64_t, 2> words) {
+  return (origin_id & kWriterMask) |
+         (storage::compute_checksum(std::as_bytes(std::span(words)), origin_id) & ~kWriterMask);
+}
+
+bool have_same_writer(std::uint64_t origin_id, std::uint64_t other_origin_id) noexcept {
+  return ((origin_id ^ other_origin_id) & kWriterMask) == 0;
 }
 
 std::uint64_t hash_task_names(std::span<const Task> tasks) {

@@ -2,6 +2,7 @@
 // the stages that the others have left, and marks rewind it. Inside a loop or another stage, that one recovers instead.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
@@ -39,6 +40,10 @@ std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageD
 
 // Equal for a call and its repetitions after a restart, and different for any other call, in this job or a later one.
 [[nodiscard]] std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key);
+// The origin of a call within that of `origin_id`, which `words` tell from the others.
+[[nodiscard]] std::uint64_t derive_origin_id(std::uint64_t origin_id, std::array<std::uint64_t, 2> words);
+// True if the same members of one job have allocated both. It is wrong once in 2^24, so it must not justify a removal.
+[[nodiscard]] bool have_same_writer(std::uint64_t origin_id, std::uint64_t other_origin_id) noexcept;
 [[nodiscard]] std::uint64_t hash_task_names(std::span<const Task> tasks);
 
 }  // namespace rankscan::stage

@@ -29,7 +29,8 @@ RetainedLogs& get_retained_logs(Communicator& communicator) {
 std::uint64_t hash_position(const detail::LoopState& state) {
   detail::DirectoryKeys& keys = *state.history->directory_keys;
   // A restored mark numbers its loops anew.
-  const std::array<std::uint64_t, 4> words{state.history->connection_count, keys.get_mark_hash(),
+  const std::array<std::uint64_t, 5> words{state.history->connection_count, keys.get_mark_hash(),
+                                           state.is_subgroup ? state.position.get_state_hash() : 0,
                                            state.is_in_loop ? state.position.get_position().loop_count + 1UL : 0,
                                            state.is_in_loop ? keys.get_restore_count() : 0};
   return storage::compute_checksum(std::as_bytes(std::span(words)));

@@ -17,6 +17,7 @@ def write_data_set(communicator: _core.Communicator, directory: str | os.PathLik
     tasks are names, such as the paths of files. write_task(task_index, writer) and is_available(task_index) run on
     threads of one process of each host. A task must append the same bytes whenever it is repeated. An earlier job's
     set is refused. With resume it is kept if it has these tasks, counts and identity, which must name the input.
+    Without an identity it is written again, and replaced once the new one is committed.
     """
     return _core.write_data_set(
         communicator, tasks, write_task, directory=directory, step_count=step_count, partition_count=partition_count,

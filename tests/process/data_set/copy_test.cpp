@@ -11,7 +11,7 @@ class DataSetCopies : public DataSetJob {
  protected:
   DataSetCopies() { timeout_options_ = "--timeout 30s"; }
 
-  // Damages each fragment that the index of the directory's one cell file lists. Returns their count.
+  // Damages each fragment that an index of the directory lists, in all its pieces. Returns their count.
   static int corrupt_fragments(const std::filesystem::path& directory) {
     int count = 0;
     if (!std::filesystem::exists(directory)) return count;
@@ -19,8 +19,10 @@ class DataSetCopies : public DataSetJob {
       if (entry.path().extension() != ".index") continue;
       input::decode_index(
           std::as_bytes(std::span<const char>(read_file(entry.path()))), [&](const input::IndexEntry& fragment) {
-            corrupt_file(std::filesystem::path(entry.path()).replace_extension(".cells"),
-                         static_cast<std::streamoff>(fragment.offset + fragment.header.count_encoded_bytes() / 2));
+            for (std::uint64_t offset = 0; offset + 10 < fragment.header.count_encoded_bytes(); offset += 500) {
+              corrupt_file(std::filesystem::path(entry.path()).replace_extension(".cells"),
+                           static_cast<std::streamoff>(fragment.offset + offset));
+            }
             return ++count != 0;
           });
     }

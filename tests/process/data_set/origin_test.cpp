@@ -11,11 +11,11 @@ class DataSetOrigin : public DataSetJob {
  protected:
   DataSetOrigin() { timeout_options_ = "--timeout 30s"; }
 
-  std::string run_scenario(const std::string& scenario, const std::string& options) {
+  std::string run_scenario(const std::string& scenario, const std::string& options, int exit_status = 0) {
     program_ = "set_sequence_rank";
     settings_["SCENARIO"] = scenario;
     start_machine(options + " --timeout 30s");
-    return wait_for_job(0);
+    return wait_for_job(exit_status);
   }
 
   // Returns the launcher of a job on one machine, which has stored cells and waits in a task.
@@ -41,6 +41,39 @@ TEST_F(DataSetOrigin, ARestartedRankRemovesOnlyTheSetOfItsHandle) {
 TEST_F(DataSetOrigin, WhatRemainsOfASetThatTheJobHasRemovedIsAbsent) {
   run_scenario("removed set", "-n 1");
   EXPECT_THAT(read_directory_content(get_directory(0)), testing::SizeIs(3));
+}
+
+TEST_F(DataSetOrigin, AJobWhoseRanksHaveAllRestartedAcceptsItsLaterSet) {
+  run_scenario("restart of all ranks", "-n 1 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+  EXPECT_FALSE(std::filesystem::exists(get_directory(0)));
+}
+
+TEST_F(DataSetOrigin, AJobRefusesTheSetOfItsEarlierCall) {
+  EXPECT_THAT(run_scenario("two sets", "-n 2", 1), HasSubstr("already has the data set"));
+}
+
+TEST_F(DataSetOrigin, ARestartedRankOpensTwoSetsWithoutNames) {
+  run_scenario("two opened sets", "-n 2 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+}
+
+TEST_F(DataSetOrigin, ARestartedRankThatOmitsACallDoesNotGetItsSet) {
+  settings_["OMITS_CALL"] = "1";
+  EXPECT_THAT(run_scenario("two opened sets", "-n 2 --max-restarts 1", 1), HasSubstr("has opened another directory"));
+}
+
+TEST_F(DataSetOrigin, TheMarksOfASubgroupTellItsStagesApart) { run_scenario("marks of a subgroup", "-n 2"); }
+
+// A removal begins by creating that claim. It then takes longer than remove() and the handle's destructor wait.
+TEST_F(DataSetOrigin, AProcessFinishesASlowRemovalBeforeItExits) {
+  settings_["SCENARIO"] = "last removal";
+  std::vector<std::string> command = make_rankscan_command("run -n 2 --", {get_program_path("set_sequence_rank")});
+  command.insert(command.begin(), {get_program_path("inject_file_fault"), "delay", "1", ".0000000000000000.claim"});
+  const ProcessResult result = Subprocess(command, make_environment(0)).wait();
+  if (result.exit_status == 77) GTEST_SKIP() << "cannot intercept system calls";
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_FALSE(std::filesystem::exists(get_directory(0)));
 }
 
 TEST_F(DataSetOrigin, AJobThatReturnsToAMarkReusesItsNestedSet) {

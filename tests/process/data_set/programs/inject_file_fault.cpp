@@ -1,10 +1,11 @@
-// Usage: inject_file_fault FAULT COUNT DIRECTORY COMMAND...
+// Usage: inject_file_fault FAULT COUNT TEXT COMMAND...
 //
 // Runs the command, and counts the system calls with which it or a descendant creates, synchronises, locks, renames or
-// removes anything below DIRECTORY. At call number COUNT it prints "fault injected", and applies FAULT:
+// removes a path that contains TEXT. At call number COUNT it prints "fault injected", and applies FAULT:
 //   fail   That call fails with EIO.
 //   kill   Its process is killed.
 //   stop   The command gets SIGTERM, and the call is delayed, so that the stop takes effect there if it can.
+//   delay  That call takes 2 s.
 //   crash  The command and all its descendants are killed.
 // The exit status is the command's, or 77 if the kernel does not let this program intercept system calls.
 #include <fcntl.h>
@@ -76,15 +77,16 @@ int main(int argument_count, char** arguments) {
   system_calls.reserve(kPathIndices.size());
   for (const auto& entry : kPathIndices) system_calls.push_back(entry.first);
   rankscan::test::run_intercepted(system_calls, arguments + 4, [&](const InterceptedCall& call) {
-    if (remaining_count == 0 || !read_path(call).starts_with(arguments[3]) || --remaining_count != 0)
+    if (remaining_count == 0 || read_path(call).find(arguments[3]) == std::string::npos || --remaining_count != 0)
       return call.continue_call();
     std::fputs("fault injected\n", stderr);
     if (fault == "fail") return call.fail_call(EIO);
     if (fault == "crash") return kill_descendants(::getpid());
     if (fault == "kill") return static_cast<void>(::kill(static_cast<pid_t>(call.request.pid), SIGKILL));
-    for (const pid_t child : list_children(::getpid())) ::kill(child, SIGTERM);
-    std::thread([call] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(250));
+    const bool is_stop = fault == "stop";
+    for (const pid_t child : is_stop ? list_children(::getpid()) : std::vector<pid_t>()) ::kill(child, SIGTERM);
+    std::thread([call, is_stop] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(is_stop ? 250 : 2000));
       call.continue_call();
     }).detach();
   });

@@ -83,6 +83,54 @@ void restart_after_removal(Communicator& job) {
   run_in_stage(job, "check", [&] { check_value(set, 1); });
 }
 
+// The job's only rank dies on day 1, whose set is then in the directory while the program repeats day 0.
+void restart_all_ranks(Communicator& job) {
+  for (const int day : {0, 1, 2}) {
+    DataSetOptions options = make_options("parse");
+    options.identity = {{"day", std::to_string(day)}};
+    const DataSet set = write_value(job, day, options);
+    if (day == 1) kill_rank_once(job, 0);
+    check_value(set, day);
+    set.remove();
+  }
+}
+
+void write_two_sets(Communicator& job) {
+  for (const int day : {0, 1}) write_value(job, day, make_options("day " + std::to_string(day)));
+}
+
+// With SET_OMITS_CALL, the restarted rank does not open the first set.
+void open_two_sets(Communicator& job) {
+  const bool omits_call =
+      !get_variable("SET_OMITS_CALL").empty() && std::filesystem::exists(get_variable("SET_CONTROL") + "/killed");
+  std::map<int, DataSet> sets;
+  for (const int day : {0, 1}) {
+    DataSetOptions options = make_options("day " + std::to_string(day));
+    options.directory += std::to_string(day);
+    write_value(job, day, options);
+  }
+  for (const int day : {0, 1}) {
+    if (day == 1 || !omits_call)
+      sets.emplace(day, open_data_set(job, kDirectory.native() + std::to_string(day)).value());
+  }
+  run_in_stage(job, "kill", [&] { kill_rank_once(job, 1); });
+  run_in_stage(job, "check", [&] {
+    for (const auto& entry : sets) check_value(entry.second, entry.first);
+  });
+}
+
+void run_stages_under_marks_of_subgroup(Communicator& job) {
+  Communicator subgroup = job.split(0).value();
+  int day = 0;
+  for (restore_mark(subgroup, day); day < 2; set_mark(subgroup, ++day)) {
+    DataSetOptions options = make_options("parse");
+    options.is_durable = false;
+    check_value(write_value(subgroup, day, options), day);
+  }
+}
+
+void remove_last_set(Communicator& job) { write_value(job, 0, make_options("parse")).remove(); }
+
 void restart_after_nested_set(Communicator& job) {
   run_with_recovery(job, [&] {
     int day = 0;
@@ -183,7 +231,12 @@ int main() try {
       {"sets of subgroups", &write_sets_of_subgroups},
       {"loops of subgroups", &run_loops_of_subgroups},
       {"temporary sets", &write_temporary_sets},
-      {"removed set", &meet_removed_set}};
+      {"removed set", &meet_removed_set},
+      {"restart of all ranks", &restart_all_ranks},
+      {"two sets", &write_two_sets},
+      {"two opened sets", &open_two_sets},
+      {"marks of a subgroup", &run_stages_under_marks_of_subgroup},
+      {"last removal", &remove_last_set}};
   Communicator job = Communicator::connect();
   scenarios.at(get_variable("SET_SCENARIO"))(job);
 } catch (const std::exception& error) {
