@@ -1,6 +1,9 @@
 #include "parquet/column_text.hpp"
 
+#include <arrow/type.h>
+#include <parquet/arrow/schema.h>
 #include <parquet/exception.h>
+#include <parquet/properties.h>
 
 #include <algorithm>
 #include <array>
@@ -27,7 +30,9 @@ void append_number(std::string& text, Number value) {
   text.append(digits.data(), std::to_chars(digits.begin(), digits.end(), value).ptr - digits.data());
 }
 
-}  // namespace
+bool is_utc_time(const LogicalType& type) {
+  return type.is_time() && dynamic_cast<const parquet::TimeLogicalType&>(type).is_adjusted_to_utc();
+}
 
 ColumnType get_column_type(const parquet::ColumnDescriptor& column) {
   const LogicalType& type = *column.logical_type();
@@ -35,9 +40,35 @@ ColumnType get_column_type(const parquet::ColumnDescriptor& column) {
                         type.is_JSON() || type.is_UUID() || (type.is_decimal() && column.type_scale() <= kMaxScale);
   const bool is_temporal = type.is_date() || type.is_time() || type.is_timestamp();
   if (column.max_repetition_level() > 0 || !(is_plain || is_temporal)) return ColumnType::kUnsupported;
+  if (is_utc_time(type)) return ColumnType::kUtcTime;
   if (is_temporal || column.physical_type() == parquet::Type::INT96) return ColumnType::kTemporal;
   if (column.physical_type() == parquet::Type::BOOLEAN) return ColumnType::kBoolean;
-  return column.physical_type() == parquet::Type::FLOAT ? ColumnType::kShortFloat : ColumnType::kOther;
+  if (column.physical_type() == parquet::Type::FLOAT) return ColumnType::kShortFloat;
+  const bool has_bytes = column.physical_type() == parquet::Type::BYTE_ARRAY ||
+                         column.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY;
+  return has_bytes && !type.is_decimal() ? ColumnType::kOther : ColumnType::kNumber;
+}
+
+}  // namespace
+
+// Parquet has no type for a duration, so only the Arrow schema in the file's metadata shows one.
+std::vector<ColumnType> list_column_types(const parquet::FileMetaData& metadata) {
+  constexpr std::array kDurationTypes{ColumnType::kSeconds, ColumnType::kMilliseconds, ColumnType::kMicroseconds,
+                                      ColumnType::kNanoseconds};  // By arrow::TimeUnit.
+  parquet::arrow::SchemaManifest manifest;
+  const bool has_arrow_types = parquet::arrow::SchemaManifest::Make(metadata.schema(), metadata.key_value_metadata(),
+                                                                    parquet::ArrowReaderProperties(), &manifest)
+                                   .ok();
+  std::vector<ColumnType> types;
+  for (int index = 0; index < metadata.num_columns(); ++index) {
+    ColumnType& type = types.emplace_back(get_column_type(*metadata.schema()->Column(index)));
+    const parquet::arrow::SchemaField* field = nullptr;
+    if (type == ColumnType::kNumber && has_arrow_types && manifest.GetColumnField(index, &field).ok() &&
+        field->field->type()->id() == arrow::Type::DURATION) {
+      type = kDurationTypes.at(dynamic_cast<const arrow::DurationType&>(*field->field->type()).unit());
+    }
+  }
+  return types;
 }
 
 // A value may refer to its page, so it is formatted before the next batch is read.
@@ -70,7 +101,11 @@ void ColumnText::read_integers(std::size_t row_count) {
     read_values<Type>(row_count, [&](std::int64_t day) { append_date(text_, day); });
   } else if (type.is_time()) {
     const int decimals = count_decimals(dynamic_cast<const parquet::TimeLogicalType&>(type).time_unit());
-    read_values<Type>(row_count, [&](std::int64_t ticks) { append_time_of_day(text_, ticks, decimals); });
+    const bool is_utc = is_utc_time(type);
+    read_values<Type>(row_count, [&](std::int64_t ticks) {
+      append_time_of_day(text_, ticks, decimals);
+      if (is_utc) text_ += 'Z';
+    });
   } else if (type.is_timestamp()) {
     const auto& timestamp = dynamic_cast<const parquet::TimestampLogicalType&>(type);
     const int decimals = count_decimals(timestamp.time_unit());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <parquet/column_reader.h>
+#include <parquet/metadata.h>
 #include <parquet/schema.h>
 
 #include <cstddef>
@@ -15,7 +16,7 @@
 
 namespace rankscan::parquet_helper {
 
-[[nodiscard]] replay::parquet_input::ColumnType get_column_type(const parquet::ColumnDescriptor& column);
+[[nodiscard]] std::vector<replay::parquet_input::ColumnType> list_column_types(const parquet::FileMetaData& metadata);
 
 class ColumnText {
  public:

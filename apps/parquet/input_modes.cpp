@@ -89,10 +89,11 @@ void describe_input_file(std::span<char*> arguments) {
   visit_file(arguments[0], [](parquet::ParquetFileReader& reader) {
     const parquet::FileMetaData& metadata = *reader.metadata();
     if (metadata.num_columns() == 0) throw parquet::ParquetException("it has no column");
+    const std::vector<ColumnType> types = list_column_types(metadata);
     std::string uses;
     for (int index = 0; index < metadata.num_columns(); ++index) {
       const parquet::ColumnDescriptor& column = *metadata.schema()->Column(index);
-      const ColumnType type = get_column_type(column);
+      const ColumnType type = types[index];
       const std::string name = column.max_repetition_level() > 0 ? metadata.schema()->GetColumnRoot(index)->name()
                                                                  : column.path()->ToDotString();
       write_frame(FrameKind::kColumn, static_cast<char>(type) + name);

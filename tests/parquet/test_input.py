@@ -121,7 +121,45 @@ class ParquetInputTest(unittest.TestCase):
         self.assert_refusal(make_row(price=[float("nan")]), "is missing")
         self.assert_refusal(make_row(price=pa.array([1.5], pa.float32())), "32-bit floats")
         self.assert_refusal(make_row(trade_id=[2.0**53]), "is rounded")
-        self.assert_refusal(make_row(quantity=["1,5"], price=[Decimal("1.234")]), "decimal separator")
+
+    def test_a_typed_number_says_nothing_about_the_separator_of_a_text(self):
+        for price in (2.5, Decimal("1.234")):
+            self.assert_refusal(make_row(quantity=["1,234"], price=[price]), "could be 1234 or 1.234")
+            self.assertEqual(self.replay_table(make_row(quantity=["1,5"], price=[price])),
+                             {"A": (Decimal("1.5"), Decimal("-1.5") * Decimal(price))})
+
+    def test_an_amount_may_be_a_product_of_doubles(self):
+        schema = self.directory / "schema.json"
+        schema.write_text('{"columns": {"amount": "amount"}}')
+        for quantity, price in [(3, "0.1"), (700000, "128.08")]:
+            table = make_row(quantity=[quantity], price=[float(price)], amount=[quantity * float(price)])
+            self.assertEqual(self.replay_table(table, "--schema", schema), {"A": (quantity, -quantity * Decimal(price))})
+
+    def test_no_row_is_a_comment_or_a_footer(self):
+        schema = self.directory / "schema.json"
+        for prefix, role in [("#", "keep"), ("-", "ignore")]:
+            schema.write_text(f'{{"comment_prefix": "{prefix}", "columns": {{"order": "{role}"}}}}')
+            table = make_row().add_column(0, "order", [["#1002"]])
+            self.assertEqual(self.replay_table(table, "--schema", schema), {"A": (1, -1)})
+        self.assert_refusal(pa.table({"symbol": ["A", None, "Big Corp"], "side": ["buy", None, None],
+                                      "quantity": [1, None, None], "price": [1, None, None]}), "line 3: ")
+
+    def test_a_time_of_day_is_in_utc_if_its_type_says_so(self):
+        columns = {"date": [START.date()], "time": [START.time()]}
+        pq.write_table(make_row(**columns), self.path, write_time_adjusted_to_utc=True)
+        self.replay_books()
+        self.assertEqual(self.closing_rows[0]["last_time"], "2031-03-14T09:30:00.000000Z")
+        pq.write_table(make_row(**columns, tz=["EST"]), self.path, write_time_adjusted_to_utc=True)
+        self.assert_refusal(None, "are in UTC, but the zone column")
+
+    def test_a_duration_counts_from_midnight(self):
+        duration = datetime.timedelta(hours=9, minutes=30)
+        for unit in ("s", "ms", "us", "ns"):
+            time = pa.array([duration], pa.duration(unit))
+            self.replay_table(make_row(date=[START.date()], time=time))
+            self.assertRegex(self.closing_rows[0]["last_time"], r"^2031-03-14T09:30:00[.0]*$")
+            self.replay_table(make_row(time=time))
+            self.assertRegex(self.closing_rows[0]["last_time"], r"^09:30:00[.0]*$")
 
     def test_each_time_type_keeps_its_value(self):
         for columns, expected in [
@@ -140,6 +178,8 @@ class ParquetInputTest(unittest.TestCase):
             return make_row(date=[datetime.datetime(2031, 3, 14, tzinfo=zone)], time=[datetime.time(9, 30)])
 
         self.assert_refusal(make_table(9), '"date" has instants such as "2031-03-13T15:00:00.000000Z"')
+        late_row = pa.concat_tables([make_table(0)] * 300 + [make_table(9).cast(make_table(0).schema)])
+        self.assert_refusal(late_row, 'line 301: column "date" has instants')
         self.replay_table(make_table(0))
         self.assertEqual(self.closing_rows[0]["last_time"], "2031-03-14T09:30:00.000000")
 

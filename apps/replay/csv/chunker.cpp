@@ -1,8 +1,8 @@
 #include "replay/csv/chunker.hpp"
 
+#include <algorithm>
 #include <span>
 
-#include "replay/csv/tokenizer.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay::csv {
@@ -19,6 +19,34 @@ QuoteState scan_quotes(std::string_view text, Escape escape, QuoteState state) {
     static_cast<void>(block.find_quoted_bytes(block.find_bytes('"'), escape, state));
   }
   return state;
+}
+
+// The state after the first `byte_count` bytes of `text`, which has the rest of their last line too, since that may
+// show a comment. `is_line_start` describes the first byte.
+QuoteState scan_commented_text(std::string_view text, std::size_t byte_count, bool is_line_start,
+                               const Dialect& dialect, QuoteState state) {
+  const auto find_line_end = [&](std::size_t offset) -> std::size_t {
+    return std::find_if(text.begin() + offset, text.end(), is_line_end) - text.begin();
+  };
+  std::size_t scanned_bytes = 0;
+  if (state == QuoteState::kComment) {
+    scanned_bytes = find_line_end(0);
+    if (scanned_bytes >= byte_count) return state;
+    state = QuoteState::kOutside;
+  }
+  for (std::size_t offset = scanned_bytes;
+       (offset = text.find(dialect.comment_prefix, offset)) != std::string_view::npos;) {
+    const std::size_t line_begin = text.substr(0, offset).find_last_of("\r\n") + 1;
+    if (line_begin >= byte_count) break;
+    const std::size_t line_end = find_line_end(offset);
+    offset = line_end + 1;
+    if ((line_begin == 0 && !is_line_start) || !dialect.is_comment(text.substr(line_begin, line_end - line_begin)))
+      continue;
+    state = scan_quotes(text.substr(scanned_bytes, line_begin - scanned_bytes), dialect.escape, state);
+    if (state == QuoteState::kOutside && line_end >= byte_count) return QuoteState::kComment;
+    scanned_bytes = state == QuoteState::kOutside ? line_end : line_begin;
+  }
+  return scan_quotes(text.substr(scanned_bytes, byte_count - scanned_bytes), dialect.escape, state);
 }
 
 QuoteTransition get_quote_transition(std::string_view text, Escape escape) {
@@ -75,48 +103,70 @@ std::span<std::byte> get_bytes(std::string& text, std::size_t offset) {
 
 }  // namespace
 
-QuoteTransition RangeReader::load_range(const File& file, ByteRange range, Escape escape) {
+QuoteTransition RangeReader::load_range(const File& file, ByteRange range, const Dialect& dialect, bool is_row_start) {
   range_ = range;
-  escape_ = escape;
+  is_row_start_ = is_row_start;
+  escape_ = dialect.escape;
   buffer_.resize(1 + range.end - range.begin);
   const std::span<std::byte> bytes = get_bytes(buffer_, range.begin == 0 ? 1 : 0);
   if (file.read_at(range.end - bytes.size(), bytes) != bytes.size()) {
     throw InputError("the file was truncated while it was read");
   }
-  return transition_ = get_quote_transition(std::string_view(buffer_).substr(1), escape);
+  if (dialect.comment_prefix.empty())
+    return transition_ = get_quote_transition(std::string_view(buffer_).substr(1), escape_);
+  const std::size_t byte_count = range.end - range.begin;
+  append_row_rest(file, QuoteState::kOutside, Escape::kNone);
+  transition_ = {};
+  for (QuoteState& state : transition_.end_states) {
+    state = scan_commented_text(std::string_view(buffer_).substr(1), byte_count,
+                                is_row_start || is_line_end(buffer_.front()), dialect, state);
+  }
+  buffer_.resize(1 + byte_count);
+  return transition_;
 }
 
-std::uint64_t RangeReader::count_line_starts(bool is_row_start) const noexcept {
-  return is_row_start ? 1 + count_later_line_starts(std::string_view(buffer_).substr(1))
-                      : count_later_line_starts(buffer_);
-}
-
-std::string_view RangeReader::read_rows(const File& file, QuoteState start_state, bool is_row_start) {
+void RangeReader::append_row_rest(const File& file, QuoteState end_state, Escape escape) {
   const std::size_t range_end = buffer_.size();
+  const auto peek_text = [&](std::size_t byte_count) {
+    buffer_.resize(range_end + byte_count);
+    return std::string_view(buffer_).substr(range_end, file.read_at(range_.end, get_bytes(buffer_, range_end)));
+  };
+  buffer_.resize(range_end + measure_row_rest(buffer_.back(), end_state, escape, peek_text));
+}
+
+std::uint64_t RangeReader::count_line_starts() const noexcept {
+  return is_row_start_ ? 1 + count_later_line_starts(std::string_view(buffer_).substr(1))
+                       : count_later_line_starts(buffer_);
+}
+
+std::string_view RangeReader::read_rows(const File& file, QuoteState start_state) {
   const std::size_t start =
-      is_row_start ? 0 : find_row_start(buffer_.front(), std::string_view(buffer_).substr(1), start_state, escape_);
+      is_row_start_ ? 0 : find_row_start(buffer_.front(), std::string_view(buffer_).substr(1), start_state, escape_);
   skipped_line_count_ =
       count_later_line_starts(std::string_view(buffer_).substr(0, start == std::string_view::npos ? start : 1 + start));
   if (start == std::string_view::npos || range_.begin == range_.end) {
     return {};
   }
-  const auto peek_text = [&](std::size_t byte_count) {
-    buffer_.resize(range_end + byte_count);
-    return std::string_view(buffer_).substr(range_end, file.read_at(range_.end, get_bytes(buffer_, range_end)));
-  };
-  buffer_.resize(range_end + measure_row_rest(buffer_.back(), transition_.apply(start_state), escape_, peek_text));
+  append_row_rest(file, transition_.apply(start_state), escape_);
   return std::string_view(buffer_).substr(1 + start);
 }
 
-void read_stream_rows(InputStream& stream, std::size_t min_bytes, Escape escape, std::string& rows) {
+void read_stream_rows(InputStream& stream, std::size_t min_bytes, const Dialect& dialect, std::string& rows) {
   const auto read_into = [&](std::size_t offset, std::size_t byte_count) {
     rows.resize(offset + byte_count);
     rows.resize(offset + stream.read_next(get_bytes(rows, offset)));
   };
-  read_into(0, min_bytes);
-  if (!rows.empty()) {
-    read_into(rows.size(), measure_row_rest(rows.back(), scan_quotes(rows, escape, QuoteState::kOutside), escape,
+  const auto append_row_rest = [&](QuoteState state, Escape escape) {
+    read_into(rows.size(), measure_row_rest(rows.back(), state, escape,
                                             [&](std::size_t byte_count) { return stream.peek_text(byte_count); }));
+  };
+  read_into(0, min_bytes);
+  if (rows.empty()) return;
+  if (dialect.comment_prefix.empty()) {
+    append_row_rest(scan_quotes(rows, dialect.escape, QuoteState::kOutside), dialect.escape);
+  } else {
+    append_row_rest(QuoteState::kOutside, Escape::kNone);
+    append_row_rest(scan_commented_text(rows, rows.size(), true, dialect, QuoteState::kOutside), dialect.escape);
   }
 }
 

@@ -92,17 +92,24 @@ void ColumnConverter::load_fields(bool has_trailing_delimiter, const ParseState&
     block_.reject_rows(block_.columns[column],
                        [&](std::string_view field) { return std::ranges::count(schema_.null_markers, field) > 0; });
   }
+  for (const auto& entry : layout_.repeated_path_values) {
+    block_.reject_rows(block_.columns[entry.first], [&](std::string_view field) { return field != entry.second; });
+  }
   layout_.shape.reject_special_rows(block_, state);
 }
 
 void ColumnConverter::read_events(const ParseState& state) {
-  const char separator = layout_.numbers.get_confirmed_separator(state);
   const unsigned known_signs =
       get_known_signs(state, !binding_.get_columns(Role::kSide).empty() && !schema_.has_signed_quantities);
   BlockValues<std::int64_t> quantities;  // Not initialized, like the next.
   BlockValues<std::int64_t> prices;
-  parse_plain_numbers(block_.columns[binding_.get_column(Role::kQuantity)], block_.row_count, separator, quantities);
-  parse_plain_numbers(block_.columns[binding_.get_column(Role::kPrice)], block_.row_count, separator, prices);
+  const auto parse_column = [&](Role role, BlockValues<std::int64_t>& values) {
+    const std::size_t column = binding_.get_column(role);
+    parse_plain_numbers(block_.columns[column], block_.row_count,
+                        layout_.get_number_syntax(column).get_confirmed_separator(state), values);
+  };
+  parse_column(Role::kQuantity, quantities);
+  parse_column(Role::kPrice, prices);
   for (std::size_t row = 0, row_count = block_.row_count; row < row_count; ++row) {
     const std::int64_t quantity = quantities[row];
     const std::int64_t price = prices[row];

@@ -8,7 +8,9 @@
 #include "replay/csv/file_list.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/time_scanner.hpp"
 #include "replay/schema/vocabulary.hpp"
+#include "replay/schema/zone_name.hpp"
 
 namespace rankscan::replay::csv {
 namespace {
@@ -105,11 +107,11 @@ std::vector<Row> read_sample_rows(std::string_view head, const FileLayout& layou
 }
 
 // A title is skipped, so it must be neither a row of this table nor a part of another one.
-void check_titles(const TableStart& start, const FileLayout& layout, const Schema& schema) {
+void check_titles(const TableStart& start, const FileLayout& layout) {
   bool follows_numbers = false;
   for (std::size_t index = 0; index < start.title_lines.size(); ++index) {
     const std::string& line = start.title_lines[index];
-    if (!schema.comment_prefix.value_or("").empty() && line.starts_with(*schema.comment_prefix)) {
+    if (start.dialect.is_comment(line)) {
       continue;
     }
     const Row row = split_line(line, start.dialect.delimiter);
@@ -149,11 +151,31 @@ void add_default_date(const Schema& schema, FileLayout& layout) {
   }
 }
 
+// An optional multiplier that the file lacks is null in every row.
+void add_default_multiplier(const Schema& schema, FileLayout& layout) {
+  ColumnBinding& binding = layout.binding;
+  if (!binding.get_columns(Role::kMultiplier).empty()) return;
+  for (const ColumnDeclaration& column : schema.columns) {
+    if (!column.default_value) continue;
+    if (binding.get_columns(Role::kMultiplier).empty()) {
+      binding.columns_by_role[static_cast<std::size_t>(Role::kMultiplier)].push_back(binding.columns.size());
+      binding.columns.push_back({.name = column.name + " (default)",
+                                 .declaration = {.roles = {Role::kMultiplier}, .default_value = column.default_value}});
+      layout.path_values.emplace_back();
+    } else if (binding.columns.back().declaration.default_value != column.default_value) {
+      throw_line_error(layout.header_line, R"(the file has no multiplier column, and the schema declares several with )"
+                                           R"(different "default" values; keep one)");
+    }
+  }
+}
+
 void bind_file_columns(const std::string& path, const Schema& schema, FileLayout& layout) {
   Row names = layout.shape.names;
   for (PathSegment& segment : parse_path_segments(path)) {
     // Some writers repeat the partition columns in their files.
-    if (find_columns(layout.shape.names, segment.name, false).empty()) {
+    const std::vector<std::size_t> columns = find_columns(layout.shape.names, segment.name, false);
+    for (const std::size_t column : columns) layout.repeated_path_values.emplace_back(column, segment.value);
+    if (columns.empty()) {
       names.push_back(std::move(segment.name));
       layout.path_values.push_back(std::move(segment.value));
     }
@@ -163,7 +185,10 @@ void bind_file_columns(const std::string& path, const Schema& schema, FileLayout
   } catch (const InputError& error) {
     throw_line_error(layout.header_line, error.what());
   }
+  std::erase_if(layout.repeated_path_values,
+                [&](const auto& entry) { return !layout.binding.is_column_read(entry.first); });
   add_default_date(schema, layout);
+  add_default_multiplier(schema, layout);
 }
 
 void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {
@@ -182,7 +207,7 @@ NumberSyntax detect_number_syntax(const std::vector<Row>& rows, const FileLayout
   for (const Row& row : rows) {
     for (const Role role : {Role::kQuantity, Role::kPrice, Role::kAmount, Role::kFee, Role::kCharge}) {
       for (const std::size_t column : layout.binding.get_columns(role)) {
-        samples.push_back(row[column]);
+        if (!layout.binding.columns[column].has_typed_numbers) samples.push_back(row[column]);
       }
     }
   }
@@ -207,6 +232,61 @@ TimeSyntax detect_time_syntax(const std::vector<Row>& rows, const ColumnBinding&
   return syntax;
 }
 
+// Digits may be a Unix timestamp, or a date and a time. One sample that cannot be the latter decides for the file.
+std::string describe_ambiguous_counts(const std::vector<Row>& rows, const ColumnBinding& binding) {
+  for (const Role role : {Role::kDate, Role::kTime, Role::kOriginalTime}) {
+    const std::size_t column = binding.get_column(role);
+    if (column == kNoColumn || !binding.columns[column].declaration.time_format.empty()) continue;
+    const auto find_count = [&](CountReading reading) {
+      return std::ranges::find(rows, reading, [&](const Row& row) { return classify_count(row[column]); });
+    };
+    if (const auto row = find_count(CountReading::kBoth);
+        row != rows.end() && find_count(CountReading::kUnix) == rows.end()) {
+      return fmt::format(
+          R"({} in column {} may be a Unix timestamp, or a date and a time; declare the column's "format" in a --schema, )"
+          R"(such as "microseconds" or "%Y%m%d%H%M%S%f")",
+          quote_value((*row)[column]), quote_value(binding.columns[column].name));
+    }
+  }
+  return "";
+}
+
+// Returns why the names are ambiguous, or an empty string.
+std::string apply_named_zones(FileLayout& layout) {
+  const ColumnBinding& binding = layout.binding;
+  bool is_certain = false;
+  for (const Role role : {Role::kTime, Role::kDate}) {
+    if (binding.get_columns(role).empty()) continue;
+    const std::string& name = binding.columns[binding.get_column(role)].name;
+    NamedZone zone = find_named_zone(name);
+    if (zone.text.empty() || (is_certain && !zone.is_certain)) continue;
+    const std::optional<Zone> value = scan_zone(zone.text);
+    if (!value)
+      return fmt::format("the name of column {} has no valid zone; write it as in UTC+05:30", quote_value(name));
+    if (!zone.is_certain && !binding.get_columns(Role::kZone).empty()) {
+      return fmt::format(
+          "the name of column {} may state a zone, and so does column {}; rename the first, or pass --ignore-column "
+          "for the second",
+          quote_value(name), quote_value(binding.columns[binding.get_column(Role::kZone)].name));
+    }
+    if (is_certain && value != scan_zone(layout.named_zone)) {
+      return fmt::format("the name of column {} states another zone than that of the time column; give both one zone",
+                         quote_value(name));
+    }
+    if (zone.is_certain || layout.named_zone.empty()) layout.named_zone = std::move(zone.text);
+    is_certain = zone.is_certain;
+  }
+  return "";
+}
+
+void apply_sample_rows(const std::vector<Row>& rows, const Schema& schema, FileLayout& layout) {
+  add_sample_values(rows, layout.binding);
+  layout.numbers = detect_number_syntax(rows, layout, schema);
+  layout.times = detect_time_syntax(rows, layout.binding, schema);
+  layout.time_error = apply_named_zones(layout);
+  if (layout.time_error.empty()) layout.time_error = describe_ambiguous_counts(rows, layout.binding);
+}
+
 }  // namespace
 
 FileLayout detect_layout(std::string_view head, const std::string& path, const Schema& schema) {
@@ -219,29 +299,29 @@ FileLayout detect_layout(std::string_view head, const std::string& path, const S
                     has_header ? start.second_row_position : start.first_row_position};
   bind_file_columns(path, schema, layout);
   if (schema.header_line.value_or(0) == 0) {
-    check_titles(start, layout, schema);
+    check_titles(start, layout);
   }
-  const std::vector<Row> rows = read_sample_rows(head, layout);
-  add_sample_values(rows, layout.binding);
-  layout.numbers = detect_number_syntax(rows, layout, schema);
-  layout.times = detect_time_syntax(rows, layout.binding, schema);
+  apply_sample_rows(read_sample_rows(head, layout), schema, layout);
   return layout;
 }
 
-FileLayout make_typed_layout(std::vector<std::string> names, const std::vector<bool>& is_temporal,
-                             std::string_view sample_rows, const std::string& path, const Schema& schema) {
+FileLayout make_typed_layout(const std::vector<TypedColumn>& columns, std::string_view sample_rows,
+                             const std::string& path, const Schema& schema) {
   FileLayout layout{.dialect = {.counts_quoted_lines = false},
-                    .shape = {.names = std::move(names), .comment_prefix = schema.comment_prefix.value_or("")},
+                    .shape = {.comment_prefix = "", .may_have_footer = false},
                     .header_line = 1};
+  for (const TypedColumn& column : columns) layout.shape.names.push_back(column.name);
   bind_file_columns(path, schema, layout);
-  for (std::size_t index = 0; index < is_temporal.size(); ++index) {
-    if (is_temporal[index]) layout.binding.columns[index].declaration.time_format.clear();
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    BoundColumn& column = layout.binding.columns[index];
+    column.has_typed_numbers = columns[index].is_number;
+    column.declaration.time_format = columns[index].time_format.value_or(column.declaration.time_format);
   }
-  const std::vector<Row> rows = read_sample_rows(sample_rows, layout);
-  add_sample_values(rows, layout.binding);
-  // No sample of a text column may change the separator, under which typed numbers are written.
-  layout.numbers = {layout.dialect.delimiter, schema.decimal_separator, {}};
-  layout.times = detect_time_syntax(rows, layout.binding, schema);
+  apply_sample_rows(read_sample_rows(sample_rows, layout), schema, layout);
+  layout.typed_numbers = {layout.dialect.delimiter, schema.decimal_separator.value_or('.'), {}};
+  const std::size_t date = layout.binding.get_column(Role::kDate);
+  layout.times.has_typed_dates =
+      date < columns.size() && columns[date].time_format && !layout.binding.get_columns(Role::kTime).empty();
   return layout;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "replay/csv/writer_marks.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -16,14 +17,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSuccessMarker = "_SUCCESS";
 constexpr std::string_view kNullPartition = "__HIVE_DEFAULT_PARTITION__";
 
-// What a writer or a file system puts beside the data. Any other hidden name may be data.
-bool is_marker(const fs::path& path) {
-  const std::string name = path.filename().string();
-  return name == kSuccessMarker || name == "lost+found" || name == ".DS_Store" || name == ".snapshot" ||
-         name == "_metadata" || name == "_common_metadata" || name.starts_with("_committed_") ||
-         name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
-}
-
 void append_files(const fs::path& path, const std::function<bool(const fs::path&)>& is_stored_directory,
                   std::vector<InputFile>& files) {
   if (std::error_code error; !fs::is_directory(path, error) || is_stored_directory(path)) {
@@ -32,18 +25,11 @@ void append_files(const fs::path& path, const std::function<bool(const fs::path&
   }
   std::vector<std::string> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
-    const std::string name = entry.path().filename().string();
-    if (is_marker(entry.path())) {
-      continue;
-    }
-    if (name == "_temporary" || name.starts_with('.')) {
-      throw InputError(
-          fmt::format("{} may show that a writer has not finished; wait for it, remove that entry, or list the files",
-                      entry.path().string()));
-    }
-    names.push_back(name);
+    names.push_back(entry.path().filename());
   }
   std::ranges::sort(names, is_natural_less);
+  check_directory_is_complete(path, names);
+  std::erase_if(names, [](const std::string& name) { return is_marker(name); });
   for (const std::string& name : names) {
     append_files(path / name, is_stored_directory, files);
   }
@@ -87,6 +73,7 @@ bool has_success_marker(const fs::path& file) {
 std::vector<InputFile> list_input_files(std::span<const std::string> paths,
                                         const std::function<bool(const fs::path&)>& is_stored_directory) {
   std::vector<InputFile> files;
+  std::vector<fs::path> listed_paths;
   for (const std::string& path : paths) {
     const std::size_t earlier_count = files.size();
     if (is_marker(path) && paths.size() > 1) {
@@ -96,7 +83,9 @@ std::vector<InputFile> list_input_files(std::span<const std::string> paths,
     if (files.size() == earlier_count) {
       throw InputError(fmt::format("{}: the directory has no trade file", path));
     }
+    if (files.back().path == path) listed_paths.emplace_back(path);
   }
+  check_listed_files(listed_paths);
   if (files.empty() && !paths.empty()) {
     throw InputError(fmt::format("{}: the paths name only markers, and no trade file", paths.front()));
   }

@@ -20,7 +20,7 @@ struct InputFile {
 
 // Replaces each directory by the files below it, ordered by name with numbers compared by value, unless
 // `is_stored_directory` accepts it. Markers such as `_SUCCESS` and `lost+found` are omitted. Throws
-// InputError for a directory that has no file or is still being written.
+// InputError for a directory that has no file, and for one that is still being written, also if its files are listed.
 [[nodiscard]] std::vector<InputFile> list_input_files(
     std::span<const std::string> paths, const std::function<bool(const std::filesystem::path&)>& is_stored_directory);
 

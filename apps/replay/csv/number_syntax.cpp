@@ -29,11 +29,11 @@ SeparatorEvidence NumberSyntax::get_evidence(const ParsedNumber& number, std::st
 }
 
 ParsedNumber NumberSyntax::read_number(std::string_view text, int decimals, Int128 max_value,
-                                       std::string_view column_name, ParseState& state) const {
+                                       std::string_view column_name, ParseState& state, ExcessDigits excess) const {
   const auto describe_value = [&] {
     return fmt::format("{} in column {}", quote_value(text), quote_value(column_name));
   };
-  ParsedNumber number = parse_number(text, decimals, separator_);
+  ParsedNumber number = parse_number(text, decimals, separator_, excess);
   // A balance can be the least Int128, which has no negation.
   if (max_value < std::numeric_limits<Int128>::max() && (number.value > max_value || number.value < -max_value)) {
     number.error = DecimalError::kOutOfRange;

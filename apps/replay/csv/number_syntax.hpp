@@ -25,7 +25,8 @@ class NumberSyntax {
 
   // Throws InputError, without the line, unless `text` is a number whose magnitude is at most `max_value`.
   [[nodiscard]] ParsedNumber read_number(std::string_view text, int decimals, Int128 max_value,
-                                         std::string_view column_name, ParseState& state) const;
+                                         std::string_view column_name, ParseState& state,
+                                         ExcessDigits excess = ExcessDigits::kRefuse) const;
 
  private:
   [[nodiscard]] SeparatorEvidence get_evidence(const ParsedNumber& number, std::string_view text) const;

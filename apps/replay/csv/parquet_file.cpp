@@ -8,6 +8,7 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/time_scanner.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -52,14 +53,34 @@ void check_filter_form(const BoundColumn& column, ColumnType type) {
   }
 }
 
-// Parquet stores no zone, so a local midnight east of Greenwich is on the previous day in UTC.
-void check_date_values(const BoundColumn& column) {
-  for (const std::string& value : column.sample_values) {
-    if (value.ends_with('Z') && value.find("T00:00:00") == std::string::npos) {
-      throw InputError(fmt::format(
-          "column {} has instants such as {}, whose date depends on a zone; cast it to DATE, or pass --ignore-column",
-          quote_value(column.name), quote_value(value)));
-    }
+std::optional<std::string> find_time_format(ColumnType type) {
+  switch (type) {
+    case ColumnType::kTemporal:
+    case ColumnType::kUtcTime:
+      return "";
+    case ColumnType::kSeconds:
+      return "seconds";
+    case ColumnType::kMilliseconds:
+      return "milliseconds";
+    case ColumnType::kMicroseconds:
+      return "microseconds";
+    case ColumnType::kNanoseconds:
+      return "nanoseconds";
+    default:
+      return std::nullopt;
+  }
+}
+
+// Some writers mark every time of day as UTC, so that mark cannot override another statement.
+void check_utc_time(const BoundColumn& column, const csv::FileLayout& layout) {
+  const bool has_other_zone = layout.named_zone.empty() ? !layout.binding.get_columns(Role::kZone).empty()
+                                                        : scan_zone(layout.named_zone) != Zone{0};
+  if (has_other_zone) {
+    throw InputError(
+        fmt::format("the type of column {} says that its times are in UTC, but {} may state another zone; write the "
+                    "times without isAdjustedToUTC if that zone applies, or else {}",
+                    quote_value(column.name), layout.named_zone.empty() ? "the zone column" : "a column's name",
+                    layout.named_zone.empty() ? "pass --ignore-column for the zone column" : "rename the column"));
   }
 }
 
@@ -102,13 +123,16 @@ ParquetFile::ParquetFile(const File& file) : descriptor_path_(file.get_descripto
 }
 
 csv::FileLayout ParquetFile::detect_layout(const std::string& path, const Schema& schema) const {
-  std::vector<bool> is_temporal;
-  is_temporal.reserve(types_.size());
-  for (const ColumnType type : types_) is_temporal.push_back(type == ColumnType::kTemporal);
-  return csv::make_typed_layout(names_, is_temporal, sample_rows_, path, schema);
+  std::vector<csv::TypedColumn> columns;
+  columns.reserve(types_.size());
+  for (std::size_t index = 0; index < types_.size(); ++index) {
+    columns.push_back({names_[index], types_[index] == ColumnType::kNumber, find_time_format(types_[index])});
+  }
+  return csv::make_typed_layout(columns, sample_rows_, path, schema);
 }
 
-void ParquetFile::check_column_types(const ColumnBinding& binding) const {
+void ParquetFile::check_column_types(const csv::FileLayout& layout) const {
+  const ColumnBinding& binding = layout.binding;
   for (std::size_t index = 0; index < types_.size(); ++index) {
     const std::string name = quote_value(binding.columns[index].name);
     if (types_[index] == ColumnType::kUnsupported && binding.is_column_read(index)) {
@@ -120,12 +144,11 @@ void ParquetFile::check_column_types(const ColumnBinding& binding) const {
       throw InputError(fmt::format(
           "column {} has 32-bit floats, which round a value to about 7 digits; write it as DECIMAL or DOUBLE", name));
     }
-    if (types_[index] == ColumnType::kTemporal || types_[index] == ColumnType::kBoolean) {
+    if (find_time_format(types_[index]) == "" || types_[index] == ColumnType::kBoolean) {
       check_filter_form(binding.columns[index], types_[index]);
     }
-    if (types_[index] == ColumnType::kTemporal && index == binding.get_column(Role::kDate) &&
-        binding.get_column(Role::kTime) != kNoColumn) {
-      check_date_values(binding.columns[index]);
+    if (types_[index] == ColumnType::kUtcTime && binding.columns[index].has_role(Role::kTime)) {
+      check_utc_time(binding.columns[index], layout);
     }
   }
 }

@@ -37,7 +37,7 @@ class ParquetFile {
 
   [[nodiscard]] csv::FileLayout detect_layout(const std::string& path, const Schema& schema) const;
   // Refuses a column whose type does not fit its use.
-  void check_column_types(const ColumnBinding& binding) const;
+  void check_column_types(const csv::FileLayout& layout) const;
 
   // The row groups divide the offsets [0, file size) in proportion to their rows. A range has those that begin in it.
   [[nodiscard]] std::uint64_t count_rows(csv::ByteRange range) const;

@@ -23,7 +23,14 @@ struct FrameHeader {
 
 enum class ColumnType : char {
   kOther = 'o',
-  kTemporal = 't',     // Written as in ISO 8601.
+  kNumber = 'n',
+  kTemporal = 't',  // Written as in ISO 8601.
+  kUtcTime = 'z',   // A time of day, written likewise.
+  // Arrow's durations, written as counts of their unit.
+  kSeconds = '0',
+  kMilliseconds = '3',
+  kMicroseconds = '6',
+  kNanoseconds = '9',
   kBoolean = 'b',      // Written as true or false.
   kShortFloat = 'f',   // Of 32 bits.
   kUnsupported = 'u',  // Such as a list. Its values are not read.

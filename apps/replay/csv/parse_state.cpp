@@ -78,6 +78,7 @@ bool ParseState::try_append(const ParseState& next) {
   follows_empty_row = next.follows_empty_row;
   summary.row_count += next.summary.row_count;
   summary.skipped_row_count += next.summary.skipped_row_count;
+  summary.hidden_row_count += next.summary.hidden_row_count;
   summary.netted_account = summary.netted_account ? summary.netted_account : next.summary.netted_account;
   summary.unterminated_column = next.summary.unterminated_column;
   return true;

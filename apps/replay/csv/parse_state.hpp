@@ -16,6 +16,7 @@ namespace rankscan::replay {
 struct FileSummary {
   std::uint64_t row_count = 0;                // In the batches.
   std::uint64_t skipped_row_count = 0;        // By filters and by the action kSkip.
+  std::uint64_t hidden_row_count = 0;         // The hidden amendments, which both counts include.
   std::uint64_t footer_line = 0;              // Where skipped text at the end begins, or 0.
   bool has_trailer = false;                   // The declared trailer shows that the file is complete.
   std::optional<std::string> netted_account;  // The ignored account of all events that depend on a position.
@@ -24,8 +25,8 @@ struct FileSummary {
   std::string unterminated_column;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.row_count, self.skipped_row_count, self.footer_line, self.has_trailer, self.netted_account,
-                    self.unterminated_column);
+    return std::tie(self.row_count, self.skipped_row_count, self.hidden_row_count, self.footer_line, self.has_trailer,
+                    self.netted_account, self.unterminated_column);
   }
 };
 

@@ -23,12 +23,18 @@ enum class QuoteState : std::uint8_t {
   kOutside,
   kInside,
   kEscaped,  // Inside, after a backslash.
+  kComment,  // In a comment line, whose quotes are ordinary characters. Only the chunker has this state.
 };
-inline constexpr std::size_t kQuoteStateCount = 3;
+inline constexpr std::size_t kQuoteStateCount = 4;
+
+constexpr bool is_line_end(char character) noexcept { return character == '\n' || character == '\r'; }
 
 constexpr QuoteState advance_quote_state(QuoteState state, char character, Escape escape) noexcept {
   if (state == QuoteState::kEscaped) {
     return QuoteState::kInside;
+  }
+  if (state == QuoteState::kComment) {
+    return is_line_end(character) ? QuoteState::kOutside : state;
   }
   if (character == '"' && escape != Escape::kNone) {
     return state == QuoteState::kInside ? QuoteState::kOutside : QuoteState::kInside;

@@ -52,7 +52,8 @@ struct Amendment {
   EventTime original_time{};
   bool has_fee = false;     // A declared fee column is not null.
   bool is_omitted = false;  // As in RowMeaning.
-  bool is_sale = false;     // Of the trade, if has_side.
+  HiddenAmendment hidden = HiddenAmendment::kNone;
+  bool is_sale = false;  // Of the trade, if has_side.
   // Of a cancellation without has_book, the parts that it states.
   std::string account{};
   std::string symbol{};
@@ -60,8 +61,8 @@ struct Amendment {
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
-                    self.original_time, self.has_fee, self.is_omitted, self.is_sale, self.account, self.symbol,
-                    self.payment);
+                    self.original_time, self.has_fee, self.is_omitted, self.hidden, self.is_sale, self.account,
+                    self.symbol, self.payment);
   }
 };
 
@@ -96,7 +97,7 @@ struct RowBatch {
 
   std::vector<TextColumn> kept_columns;  // As in Schema::get_kept_names(), each with one element for each row.
 
-  TextColumn omitted_keys;  // Those that the rows of omitted books define, if a correction can move a trade.
+  TextColumn omitted_keys;  // Those that omitted rows define, if their filter may also omit an amendment.
 
   // By ascending row.
   std::vector<Amendment> amendments;

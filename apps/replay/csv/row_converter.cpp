@@ -7,34 +7,15 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
-#include "replay/schema/calendar.hpp"
+#include "replay/schema/time_relation.hpp"
+#include "replay/schema/value_comparison.hpp"
 #include "replay/schema/vocabulary.hpp"
+#include "replay/schema/zone_name.hpp"
 
 namespace rankscan::replay::csv {
 namespace {
 
 constexpr std::size_t kMinBlockRowCount = 8;
-
-// As that of a column named "Time (UTC)".
-std::string_view get_named_zone(const ColumnBinding& binding) {
-  for (const Role role : {Role::kTime, Role::kDate}) {
-    if (const std::size_t column = binding.get_column(role); column != kNoColumn) {
-      const std::string name = normalize_name(binding.columns[column].name);
-      return name.starts_with("UTC") || name.ends_with("UTC") ? "UTC" : "";
-    }
-  }
-  return "";
-}
-
-// In any reading of `date`.
-bool may_be_on_date(const EventTime& time, const EventTime& date) {
-  const auto is_matching_layout = [&](DateLayout layout) {
-    return (date.date_layouts & get_layout_bit(layout)) != 0 &&
-           count_days(get_written_numbers(date), layout) == get_local_day(time);
-  };
-  return get_local_day(date) == get_local_day(time) ||
-         (date.is_ambiguous() && std::ranges::any_of(kDateLayouts, is_matching_layout));
-}
 
 // A column that is only named like "Timestamp" may have the time of the report, and not that of the event.
 bool has_undeclared_time_beside_date(const ColumnBinding& binding, const Schema& schema) {
@@ -54,6 +35,19 @@ bool has_netted_accounts(const ColumnBinding& binding, const Schema& schema) {
   };
   return binding.netted_account_column != kNoColumn ||
          (binding.get_columns(Role::kAccount).empty() && std::ranges::any_of(schema.columns, is_ignored_account));
+}
+
+bool has_time_column(const ColumnBinding& binding) {
+  return !binding.get_columns(Role::kTime).empty() || !binding.get_columns(Role::kDate).empty();
+}
+
+// A writer spells a number or a date in a directory's name in its own way. Distinct names must be equal.
+bool matches_path_value(std::string_view field, std::string_view value, const BoundColumn& column,
+                        const Schema& schema) {
+  const ValueRelation relation = compare_field(field, value, column, schema);
+  return relation == ValueRelation::kEqual || (relation == ValueRelation::kSimilar &&
+                                               !(schema.symbol_case == SymbolCase::kDistinct &&
+                                                 column.declaration.roles.intersects({Role::kSymbol, Role::kAccount})));
 }
 
 // The roles whose only valid values for an event of `kind` are null and 0.
@@ -77,7 +71,7 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       keys_(binding_, schema),
       references_(binding_, schema),
       times_(layout.times),
-      default_zone_(get_named_zone(binding_)),
+      default_zone_(layout.named_zone),
       nets_accounts_(has_netted_accounts(binding_, schema)),
       needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty() ||
                          !binding_.superseded_columns.empty()),
@@ -206,6 +200,7 @@ inline bool RowConverter::convert_or_skip_row(std::string_view row_text, ParseSt
 
 // Nothing is appended before the last check, so the columns of `batch` always have one size.
 bool RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
+  if (fields_.size() >= layout_.shape.names.size()) check_repeated_path_values();
   if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() &&
       codes_.is_excluded(fields_, fields_.size() == layout_.shape.names.size())) {
     return false;
@@ -216,24 +211,24 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   RowMeaning meaning;
   codes_.read_meaning(fields_, meaning);
-  if (meaning.is_omitted) add_omitted_key(meaning.action, batch);
+  if (meaning.is_omitted && meaning.hidden != HiddenAmendment::kCancellation) add_omitted_key(meaning.action, batch);
   if (meaning.action == RowAction::kSkip) {
     return false;
+  }
+  if (meaning.hidden != HiddenAmendment::kNone) [[unlikely]] {
+    return append_hidden_amendment(meaning, state, batch);
   }
   RowValues values;
   ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
   const bool has_book =
       meaning.action != RowAction::kCancel || (!meaning.is_omitted && books_.has_book(fields_, binding_));
   values.event.book = has_book ? books_.read_book(fields_, binding_, batch.new_book_names) : 0;
-  const bool has_time = !binding_.get_columns(Role::kTime).empty() || !binding_.get_columns(Role::kDate).empty();
   EventTime time;
-  if (has_time) {
+  if (has_time_column(binding_)) {
     read_time(time);
   }
-  const bool has_sequence_number = !binding_.get_columns(Role::kSequence).empty();
-  const std::int64_t sequence_number = has_sequence_number ? read_sequence_number() : kNoSequenceNumber;
+  const std::int64_t sequence_number = read_sequence_number();
   const std::string_view key = meaning.is_omitted ? std::string_view() : keys_.read_key(fields_, Role::kKey);
-  const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   if (meaning.action == RowAction::kBook) {
     check_booked_row(time, key);
     if (nets_accounts_ && depends_on_position(values.event)) [[unlikely]] {
@@ -243,33 +238,77 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     }
   } else {
     batch.amendments.push_back(read_amendment(meaning, values, has_book));
-    batch.amendments.back().row = row;
+    batch.amendments.back().row = static_cast<std::uint32_t>(batch.get_row_count());
   }
+  append_row(values, meaning.action, key, time, sequence_number, state, batch);
+  return true;
+}
 
+// Only the key and the side of such a row are read, since its other values may be invalid.
+bool RowConverter::append_hidden_amendment(const RowMeaning& meaning, ParseState& state, RowBatch& batch) {
+  std::string key(references_.read_key(fields_, Role::kReference));
+  if (key.empty()) key = references_.read_key(fields_, Role::kKey);
+  if (key.empty()) return false;
+  const Int128 quantity = parse_number(get_value(Role::kQuantity), kQuantityDecimals, '.').value;
+  const bool is_opposite = meaning.hidden == HiddenAmendment::kCancellation && schema_.has_opposite_cancellations;
+  batch.amendments.push_back(
+      {.row = static_cast<std::uint32_t>(batch.get_row_count()),
+       .referenced_key = std::move(key),
+       .has_book = false,
+       .has_side = meaning.side ||
+                   (quantity != 0 && (schema_.has_signed_quantities || binding_.get_columns(Role::kSide).empty())),
+       .has_quantity = false,
+       .has_price = false,
+       .is_omitted = true,
+       .hidden = meaning.hidden,
+       .is_sale = (meaning.side ? meaning.side->is_sale : quantity < 0) != is_opposite});
+  append_row({}, RowAction::kCancel, "", {}, kNoSequenceNumber, state, batch);
+  ++state.summary.skipped_row_count;
+  ++state.summary.hidden_row_count;
+  return true;
+}
+
+// A directory `name=value` states that value for all its rows, also if their file has the column.
+inline void RowConverter::check_repeated_path_values() const {
+  for (const auto& [column, value] : layout_.repeated_path_values) {
+    const std::string_view field = fields_[column];
+    if (!is_null_name(field, schema_.null_markers) &&
+        !matches_path_value(field, value, binding_.columns[column], schema_)) {
+      throw InputError(fmt::format(
+          "column {} is {}, but the name of the file's directory gives it the value {}; move the file, or rename "
+          "the directory",
+          quote_value(binding_.columns[column].name), quote_value(field), quote_value(value)));
+    }
+  }
+}
+
+inline void RowConverter::append_row(const RowValues& values, RowAction action, std::string_view key,
+                                     const EventTime& time, std::int64_t sequence_number, const ParseState& state,
+                                     RowBatch& batch) const {
+  const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   batch.events.push_back(values.event);
-  batch.actions.push_back(meaning.action);
+  batch.actions.push_back(action);
   batch.line_offsets.push_back(static_cast<std::uint32_t>(state.line - batch.first_line));
   if (!binding_.get_columns(Role::kKey).empty()) {
     batch.keys.push_back(key);
   }
-  if (has_time) {
+  if (has_time_column(binding_)) {
     batch.times.push_back(time);
   }
-  if (has_sequence_number) {
+  if (!binding_.get_columns(Role::kSequence).empty()) {
     batch.sequence_numbers.push_back(sequence_number);
   }
   if (!values.currency.empty() || !batch.currencies.empty()) {
     batch.currencies.resize(row);
     batch.currencies.push_back(values.currency);
   }
-  if (values.payment && meaning.action == RowAction::kBook) {
+  if (values.payment && action == RowAction::kBook) {
     batch.position_payments.push_back({row, *values.payment});
   }
   for (std::size_t index = 0; index < binding_.kept_columns.size(); ++index) {
     const std::size_t column = binding_.kept_columns[index];
     batch.kept_columns[index].push_back(column == kNoColumn ? "" : fields_[column]);
   }
-  return true;
 }
 
 // A correction defines a key if it has one of its own.
@@ -299,6 +338,11 @@ inline void RowConverter::read_time(EventTime& time) {
 EventTime RowConverter::read_other_time(const TimeFields& fields) {
   if (const std::optional<EventTime> time = times_.parse_fields(fields)) {
     return *time;
+  }
+  if (layout_.times.has_typed_dates && is_instant_after_midnight(fields.date)) {
+    throw InputError(fmt::format(
+        "column {} has instants such as {}, whose date depends on a zone; cast it to DATE, or pass --ignore-column",
+        quote_value(binding_.columns[binding_.get_column(Role::kDate)].name), quote_value(fields.date)));
   }
   std::vector<std::string> parts;
   for (const Role role : {Role::kDate, Role::kTime, Role::kZone}) {
@@ -373,9 +417,11 @@ Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValue
   }
   if (const std::string_view text = get_value(Role::kOriginalTime); !text.empty()) {
     const BoundColumn& column = binding_.columns[binding_.get_column(Role::kOriginalTime)];
+    const NamedZone own_zone = find_named_zone(column.name);
+    const std::string_view row_zone = default_zone_.empty() ? get_value(Role::kZone) : default_zone_;
     const std::optional<EventTime> time =
         TimeParser({column.declaration.time_format, "", layout_.times.date_layouts})
-            .parse_fields({text, "", default_zone_.empty() ? get_value(Role::kZone) : default_zone_});
+            .parse_fields({text, "", own_zone.text.empty() || !own_zone.is_certain ? row_zone : own_zone.text});
     if (!time) {
       throw InputError(fmt::format("{} in column {} is not a valid time", quote_value(text), quote_value(column.name)));
     }
@@ -423,7 +469,7 @@ bool RowConverter::may_hide_truncation(std::size_t column_index, const Event* ev
   const bool is_coded = codes_.is_coded_column(column_index);
   if (is_coded && codes_.is_prefix_of_other_code(fields_[column_index], column_index)) return true;
   // The missing fields of a short row could make it a correction, which a filter on its book does not skip.
-  if (event == nullptr) return schema_.has_global_keys() && fields_.size() < layout_.shape.names.size();
+  if (event == nullptr) return !binding_.get_columns(Role::kKey).empty() && fields_.size() < layout_.shape.names.size();
   if (is_coded && roles.is_subset_of({Role::kSide, Role::kAction, Role::kIgnore})) {
     return column_index == binding_.netted_account_column;
   }

@@ -43,6 +43,11 @@ class RowConverter {
   void check_date(const EventTime& time);
   [[nodiscard]] std::int64_t read_sequence_number() const;
   [[nodiscard]] Amendment read_amendment(const RowMeaning& meaning, const RowValues& values, bool has_book);
+  // Returns false if the row names no trade.
+  [[nodiscard]] bool append_hidden_amendment(const RowMeaning& meaning, ParseState& state, RowBatch& batch);
+  void append_row(const RowValues& values, RowAction action, std::string_view key, const EventTime& time,
+                  std::int64_t sequence_number, const ParseState& state, RowBatch& batch) const;
+  void check_repeated_path_values() const;
   void check_new_event(std::string_view key);
   // Whether a longer valid value in the current row's last field, that of `column_index`, could change the result.
   // `event` is the row's, or null if the row is skipped.

@@ -73,7 +73,7 @@ void add_file(const InputFile& file, const Schema& syntax, Draft& draft) {
       parquet_file ? parquet_file->open_range({0, UINT64_MAX}, nullptr, '.') : nullptr;
   const auto read_rows = [&](std::string& text) {
     if (parquet_rows) return parquet_rows->read_rows(text);
-    csv::read_stream_rows(stream, kChunkBytes, layout.dialect.escape, text);
+    csv::read_stream_rows(stream, kChunkBytes, layout.dialect, text);
   };
   const std::vector<std::size_t> indices = add_columns(layout.binding, draft);
   ++draft.file_count;

@@ -52,7 +52,9 @@ void TableShape::reject_special_rows(FieldBlock& block, const ParseState& state)
     reject_rows(
         [&](std::string_view field) { return !field.empty() && (is_first || field[0] == '#' || field[0] == '/'); });
   } else if (const std::string_view prefix = *comment_prefix; !prefix.empty()) {
-    reject_rows([&](std::string_view field) { return field.starts_with(prefix); });
+    // The fields are already split, unquoted and trimmed.
+    const std::string_view start = trim_field(prefix.substr(0, std::min(prefix.find(delimiter), prefix.find('"'))));
+    reject_rows([&](std::string_view field) { return field.starts_with(start); });
   }
   if (trailer) reject_rows([&](std::string_view field) { return field == trailer->first_field; });
   if (const std::string_view name = names.front(); has_header) {
@@ -63,11 +65,11 @@ void TableShape::reject_special_rows(FieldBlock& block, const ParseState& state)
 bool TableShape::classify_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
   const auto first_value = std::ranges::find_if_not(fields, &std::string_view::empty);
   if (first_value == fields.end()) {
-    state.follows_empty_row = true;
+    state.follows_empty_row = may_have_footer;
     return false;
   }
   const bool follows_empty_row = std::exchange(state.follows_empty_row, false);
-  if (comment_prefix && !comment_prefix->empty() && fields.front().starts_with(*comment_prefix)) {
+  if (comment_prefix && Dialect{.delimiter = delimiter, .comment_prefix = *comment_prefix}.is_comment(row_text)) {
     return false;
   }
   if (state.trailer_line != 0) {
@@ -153,7 +155,8 @@ void TableShape::check_trailer(const ParseState& state) const {
     throw InputError(fmt::format("the file ends without its trailer {}, so it may be truncated; copy it again",
                                  quote_value(trailer->first_field)));
   }
-  const std::uint64_t row_count = state.summary.row_count + state.summary.skipped_row_count;
+  const std::uint64_t row_count =
+      state.summary.row_count + state.summary.skipped_row_count - state.summary.hidden_row_count;
   if (state.trailer_row_count.value_or(row_count) != row_count) {
     throw_line_error(state.trailer_line, fmt::format("the trailer counts {} rows, but the file has {}",
                                                      *state.trailer_row_count, row_count));

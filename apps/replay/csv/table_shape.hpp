@@ -20,6 +20,7 @@ struct TableShape {
   bool has_header = true;
   std::optional<std::string> comment_prefix;
   std::optional<Trailer> trailer;
+  bool may_have_footer = true;  // The rows of a typed file are all data.
 
   // Whether no earlier row changes the meaning of the next one.
   [[nodiscard]] static bool expects_data_row(const ParseState& state) noexcept {

@@ -30,11 +30,12 @@ Row read_first_row(std::string_view text, char delimiter) {
 }
 
 // The first escape under which the most text is well formed. The last row of `text` may be incomplete.
-Escape detect_escape(std::string_view text, char delimiter) {
+Escape detect_escape(std::string_view text, Dialect dialect) {
   Escape best_escape = Escape::kDouble;
   std::size_t best_offset = 0;
   for (const Escape escape : {Escape::kDouble, Escape::kBackslash, Escape::kNone}) {
-    Tokenizer tokenizer(text, {delimiter, escape});
+    dialect.escape = escape;
+    Tokenizer tokenizer(text, dialect);
     try {
       for (Fields fields; tokenizer.read_row(fields);) {
       }
@@ -90,8 +91,8 @@ std::optional<TableStart> find_table_start(std::string_view head, const Schema& 
   best->title_lines = std::move(lines);
   const std::string_view table = head.substr(best->first_row_position.offset);
   const bool is_detected = !schema.escape && table.find('"') != std::string_view::npos;
-  best->dialect.escape =
-      is_detected ? detect_escape(table, best->dialect.delimiter) : schema.escape.value_or(Escape::kDouble);
+  if (schema.comment_prefix) best->dialect.comment_prefix = *schema.comment_prefix;
+  best->dialect.escape = is_detected ? detect_escape(table, best->dialect) : schema.escape.value_or(Escape::kDouble);
   best->dialect.allows_leading_quote = schema.escape.has_value();
   return best;
 }

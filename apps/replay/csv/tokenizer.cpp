@@ -30,6 +30,13 @@ std::size_t count_line_ends(std::string_view text) {
 
 }  // namespace
 
+bool Dialect::is_comment(std::string_view line) const noexcept {
+  if (comment_prefix.empty()) return false;
+  const std::string_view first_field = trim_field(line.substr(0, line.find(delimiter)));
+  return line.starts_with(comment_prefix) ||
+         (!first_field.empty() && line.substr(first_field.data() - line.data()).starts_with(comment_prefix));
+}
+
 [[gnu::flatten]] void Tokenizer::scan_next_block() noexcept {
   block_offset_ += kBlockBytes;
   const Block block({text_.data() + block_offset_, text_.size() - block_offset_});
@@ -52,12 +59,38 @@ std::size_t Tokenizer::count_quotes_before(std::size_t offset) const noexcept {
   return earlier_quote_count_ + std::popcount(quotes);
 }
 
+// `end` is the offset of the row's line end.
+inline void Tokenizer::finish_row(std::size_t end) {
+  if (row_text_.size() > kMaxRowBytes) {
+    throw InputError(fmt::format("the row is longer than {} bytes", kMaxRowBytes));
+  }
+  offset_ = end + (end + 1 < text_.size() && text_[end] == '\r' && text_[end + 1] == '\n' ? 2 : 1);
+  ++next_line_;
+}
+
+bool Tokenizer::try_read_comment(Fields& fields) {
+  const std::string_view rest = text_.substr(offset_);
+  const std::string_view line(rest.begin(), std::ranges::find_if(rest, is_line_end));
+  if (!dialect_.is_comment(line)) return false;
+  fields.push_back(row_text_ = line);
+  finish_row(offset_ + line.size());
+  // The current block was scanned with the comment's quotes, so the next one begins after the comment.
+  block_offset_ = offset_ - kBlockBytes;
+  separators_ = quotes_ = 0;
+  quote_state_ = QuoteState::kOutside;
+  earlier_quote_count_ = consumed_quote_count_ = 0;
+  return true;
+}
+
 bool Tokenizer::read_row(Fields& fields) {
   if (offset_ >= text_.size()) {
     return false;
   }
   fields.clear();
   line_ = next_line_;
+  if (!dialect_.comment_prefix.empty() && try_read_comment(fields)) [[unlikely]] {
+    return true;
+  }
   const char* const text = text_.data();
   const char delimiter = dialect_.delimiter;
   std::size_t begin = offset_;
@@ -89,11 +122,7 @@ bool Tokenizer::read_row(Fields& fields) {
     consumed_quote_count_ = quote_count;
     next_line_ += has_quoted_line_end_ && dialect_.counts_quoted_lines ? count_line_ends(row_text_) : 0;
   }
-  if (row_text_.size() > kMaxRowBytes) {
-    throw InputError(fmt::format("the row is longer than {} bytes", kMaxRowBytes));
-  }
-  offset_ = end + (end + 1 < text_.size() && text[end] == '\r' && text[end + 1] == '\n' ? 2 : 1);
-  ++next_line_;
+  finish_row(end);
   return true;
 }
 

@@ -19,7 +19,11 @@ struct Dialect {
   Escape escape = Escape::kDouble;
   // With Escape::kNone. Unless that was declared, a field that begins with a quote disproves it.
   bool allows_leading_quote = false;
-  bool counts_quoted_lines = true;  // Otherwise a line is a row.
+  bool counts_quoted_lines = true;    // Otherwise a line is a row.
+  std::string_view comment_prefix{};  // Empty if no line is a comment. It refers to the schema.
+
+  // Whether `line`, as it is written, begins with comment_prefix after any padding. A quoted value never does.
+  [[nodiscard]] bool is_comment(std::string_view line) const noexcept;
 };
 
 using Fields = std::vector<std::string_view>;
@@ -37,6 +41,7 @@ class Tokenizer {
       : text_(text), dialect_(dialect), line_(first_line), next_line_(first_line) {}
 
   // Returns false at the end of the text. A row has at least one field, and its fields are valid until the next call.
+  // A comment is a row with one field, and its quotes are ordinary characters.
   // Throws InputError, without the line, for a misplaced quote or a row of more than kMaxRowBytes.
   bool read_row(Fields& fields);
 
@@ -49,6 +54,8 @@ class Tokenizer {
   [[nodiscard]] std::size_t get_offset() const noexcept { return offset_; }
 
  private:
+  [[nodiscard]] bool try_read_comment(Fields& fields);
+  void finish_row(std::size_t end);
   void scan_next_block() noexcept;
   [[nodiscard]] std::size_t count_quotes_before(std::size_t offset) const noexcept;
   void unquote_fields(Fields& fields, std::size_t quote_count);

@@ -160,7 +160,7 @@ class TradeParser::Pipeline {
         parquet_rows_->read_rows(worker.stream_rows);
         is_exhausted_ = worker.stream_rows.empty();
       } else {
-        csv::read_stream_rows(*source_.stream_, chunk_bytes, layout_.dialect.escape, worker.stream_rows);
+        csv::read_stream_rows(*source_.stream_, chunk_bytes, layout_.dialect, worker.stream_rows);
         is_exhausted_ = source_.stream_->peek_text(1).empty();
       }
       chunk.text = worker.stream_rows;
@@ -171,15 +171,15 @@ class TradeParser::Pipeline {
   void read_range_rows(Chunk& chunk, Worker& worker) {
     const File& file = source_.stream_->get_file();
     csv::QuoteTransition transition;
-    chunk.error =
-        capture_error([&] { transition = worker.range_reader.load_range(file, chunk.bytes, layout_.dialect.escape); });
+    chunk.error = capture_error([&] {
+      transition = worker.range_reader.load_range(file, chunk.bytes, layout_.dialect,
+                                                  chunk.bytes.begin == layout_.data_start.offset);
+    });
     csv::QuoteState start_state{};
     quote_turnstile_.run_in_order(chunk.index,
                                   [&] { start_state = std::exchange(quote_state_, transition.apply(quote_state_)); });
     if (chunk.error) return;
-    chunk.error = capture_error([&] {
-      chunk.text = worker.range_reader.read_rows(file, start_state, chunk.bytes.begin == layout_.data_start.offset);
-    });
+    chunk.error = capture_error([&] { chunk.text = worker.range_reader.read_rows(file, start_state); });
   }
 
   // Returns nullopt if the chunk must be parsed in its turn. That reproduces any error, with its line.

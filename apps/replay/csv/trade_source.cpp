@@ -54,10 +54,11 @@ void TradeSource::read_header(std::string_view head) {
                                                                   : csv::detect_layout(head, file_.path, schema_));
   try {
     check_binding(layout_->binding, schema_);
+    if (!layout_->time_error.empty()) throw InputError(layout_->time_error);
   } catch (const InputError& error) {
     csv::throw_line_error(layout_->header_line, error.what());
   }
-  if (parquet_file_) parquet_file_->check_column_types(layout_->binding);
+  if (parquet_file_) parquet_file_->check_column_types(*layout_);
   const std::uint64_t size = is_regular_file_ ? stream_->get_file().get_size() : 0;
   if (!stream_->is_compressed() && size >= head.size()) {
     size_ = size;
@@ -97,9 +98,10 @@ RangeScan TradeSource::scan_range(const FileRange& range) const {
   csv::RangeReader reader;
   try {
     for (csv::ByteRange rest = get_data_bytes(range); rest.begin < rest.end; rest.begin += kScanBytes) {
-      scan.transition.append_transition(reader.load_range(
-          stream_->get_file(), {rest.begin, std::min(rest.begin + kScanBytes, rest.end)}, layout_->dialect.escape));
-      scan.line_count += reader.count_line_starts(rest.begin == layout_->data_start.offset);
+      scan.transition.append_transition(reader.load_range(stream_->get_file(),
+                                                          {rest.begin, std::min(rest.begin + kScanBytes, rest.end)},
+                                                          layout_->dialect, rest.begin == layout_->data_start.offset));
+      scan.line_count += reader.count_line_starts();
     }
   } catch (const InputError& error) {
     throw_file_error(error);
@@ -112,7 +114,8 @@ csv::ParseState TradeSource::make_initial_state() const { return csv::make_initi
 void TradeSource::check_file_end(const csv::ParseState& state) const {
   try {
     csv::check_file_end(*layout_, schema_, state);
-    if (!stream_->is_compressed() && !state.summary.unterminated_column.empty()) {
+    // A compressed file may end after any of its members, so its checksums do not show that it is complete.
+    if (!state.summary.unterminated_column.empty()) {
       throw InputError(
           fmt::format("the last row has no line end, so its {} may be truncated; copy the file again or, if the row is "
                       "complete, add the line end or pass --allow-missing-line-end",

@@ -45,8 +45,12 @@ void ValueReader::throw_field_error(Role role, std::string_view predicate) const
       fmt::format("the {} {} {}", get_role_name(role), describe_field(binding_.get_column(role)), predicate));
 }
 
+[[gnu::always_inline]] inline std::int64_t ValueReader::read_plain_number(std::size_t column) const {
+  return parse_plain_number(fields_[column], layout_.get_number_syntax(column).get_confirmed_separator(state_));
+}
+
 [[gnu::always_inline]] inline std::int64_t ValueReader::read_number(std::size_t column, std::int64_t null_value) {
-  const std::int64_t plain = parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  const std::int64_t plain = read_plain_number(column);
   if (plain != kNoPlainNumber && schema_.null_markers.empty()) [[likely]] {
     return plain;
   }
@@ -57,14 +61,16 @@ void ValueReader::throw_field_error(Role role, std::string_view predicate) const
                                  : static_cast<std::int64_t>(read_spelled_number(column, kPriceDecimals, kMaxValue));
 }
 
-Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128 max_value) {
+Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128 max_value, ExcessDigits excess) {
   if (!schema_.decimal_separator && binding_.columns[column].has_role(Role::kPrice) && may_be_32nds(fields_[column])) {
     throw_field_error(Role::kPrice,
                       "may be in 32nds, or have a thousands separator; write it as a decimal number, or pass "
                       "--decimal-separator point if the apostrophe separates thousands");
   }
-  const ParsedNumber number =
-      layout_.numbers.read_number(fields_[column], decimals, max_value, binding_.columns[column].name, state_);
+  ParseState unused_state;
+  const ParsedNumber number = layout_.get_number_syntax(column).read_number(
+      fields_[column], decimals, max_value, binding_.columns[column].name,
+      binding_.columns[column].has_typed_numbers ? unused_state : state_, excess);
   if (!number.currency.empty()) {
     if (binding_.columns[column].declaration.roles.intersects({Role::kQuantity, Role::kMultiplier})) {
       throw InputError(fmt::format("{} has a currency, but must be a number of units", describe_field(column)));
@@ -74,13 +80,14 @@ Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128
   return number.value;
 }
 
+// Amounts and charges are only compared, and are often products of binary floating-point numbers.
 std::optional<Int128> ValueReader::read_money(std::size_t column) {
   if (is_null_value(fields_[column], schema_.null_markers)) {
     return std::nullopt;
   }
-  const std::int64_t plain = parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  const std::int64_t plain = read_plain_number(column);
   return plain != kNoPlainNumber ? Int128{plain} * kQuantityScale
-                                 : read_spelled_number(column, kMoneyDecimals, kMaxMoney);
+                                 : read_spelled_number(column, kMoneyDecimals, kMaxMoney, ExcessDigits::kDrop);
 }
 
 void ValueReader::add_currency(const Currency& currency, std::size_t column) {

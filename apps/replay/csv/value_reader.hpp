@@ -35,7 +35,9 @@ class ValueReader {
 
  private:
   [[nodiscard]] std::int64_t read_number(std::size_t column, std::int64_t null_value);
-  [[nodiscard]] Int128 read_spelled_number(std::size_t column, int decimals, Int128 max_value);
+  [[nodiscard]] Int128 read_spelled_number(std::size_t column, int decimals, Int128 max_value,
+                                           ExcessDigits excess = ExcessDigits::kRefuse);
+  [[nodiscard]] std::int64_t read_plain_number(std::size_t column) const;
   [[nodiscard]] std::optional<Int128> read_money(std::size_t column);
   void add_currency(const Currency& currency, std::size_t column);
   void read_currency_columns();

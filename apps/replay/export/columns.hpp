@@ -2,11 +2,10 @@
 #pragma once
 
 #include "replay/export/record_source.hpp"
+#include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 
-// Replaces each byte that is not a part of valid UTF-8 with the four characters \xNN.
-[[nodiscard]] std::string escape_invalid_utf8(std::string_view text);
 // Adds a value of any bytes to a column of kText.
 void add_text_value(std::string_view text, ColumnValues& column);
 

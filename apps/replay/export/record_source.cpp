@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <utf8proc.h>
 
 #include <algorithm>
 #include <stdexcept>
@@ -11,22 +10,6 @@
 #include "replay/snapshot.hpp"
 
 namespace rankscan::replay {
-
-std::string escape_invalid_utf8(std::string_view text) {
-  std::string escaped;
-  while (!text.empty()) {
-    utf8proc_int32_t code_point = 0;
-    const utf8proc_ssize_t byte_count =
-        utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &code_point);
-    if (byte_count > 0) {
-      escaped.append(text.substr(0, byte_count));
-    } else {
-      escaped.append(fmt::format("\\x{:02x}", static_cast<unsigned char>(text.front())));
-    }
-    text.remove_prefix(std::max<utf8proc_ssize_t>(byte_count, 1));
-  }
-  return escaped;
-}
 
 void add_text_value(std::string_view text, ColumnValues& column) {
   is_ascii(text) ? column.text.add_text(text) : column.text.add_text(escape_invalid_utf8(text));

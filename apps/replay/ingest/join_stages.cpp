@@ -274,8 +274,9 @@ EarliestError check_omitted_corrections(ParsedInput& input, std::vector<OmittedC
     if (is_found[key_indices.at(correction.referenced_key)]) continue;
     error.report_error(correction.row_index, [&] {
       return fmt::format(
-          "{}: the correction refers to the key {}, but no trade of the input has it, so it may move a trade of an "
-          "earlier night out of a book that the filters select. Correct such a trade by a reversal and a new trade",
+          "{}: the correction refers to the key {}, but no trade of the omitted books has it, so it may move a trade "
+          "out of a book that the filters select. If that trade is of an earlier night, correct it by a reversal and a "
+          "new trade; otherwise declare the key",
           input.get_layout().describe_row(correction.source), quote_key(correction.referenced_key));
     });
   }

@@ -63,7 +63,8 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
 void ReconciledInput::check_totals(const TradeInput& input, std::uint64_t event_count) const {
   const auto needs_symbol = [](const PlannedFile& file) { return !file.stored && !file.description.has_symbol_column; };
   check_symbol_option(input.schema, std::ranges::any_of(parsed_.get_plan().files, needs_symbol));
-  if (event_count == 0 && parsed_.get_skipped_row_count() > 0 && !input.schema.filters.empty()) {
+  if (event_count == 0 && joined_.summary.counts.cancellation_count == 0 && parsed_.get_skipped_row_count() > 0 &&
+      !input.schema.filters.empty()) {
     throw InputError(fmt::format("--where and --where-not leave none of the {} rows", parsed_.get_skipped_row_count()));
   }
   check_event_count(event_count, input.expected_event_count);

@@ -81,10 +81,11 @@ std::optional<std::int64_t> parse_exponent(std::string_view text) {
 
 // Computes significand * 10^shift as an integer.
 template <typename Integer>
-ParsedDecimal<Integer> scale_significand(const Significand<Integer>& significand, std::int64_t shift) {
+ParsedDecimal<Integer> scale_significand(const Significand<Integer>& significand, std::int64_t shift,
+                                         ExcessDigits excess) {
   Integer value = significand.digits;
   shift += significand.exponent;
-  if (significand.lost_digit_count != 0) {
+  if (significand.lost_digit_count != 0 && (shift > 0 || excess == ExcessDigits::kRefuse)) {
     return {.error = shift > 0 ? DecimalError::kOutOfRange : DecimalError::kTooManyDecimals};
   }
   for (; value != 0 && shift > 0; --shift) {
@@ -93,7 +94,7 @@ ParsedDecimal<Integer> scale_significand(const Significand<Integer>& significand
     }
   }
   for (; value != 0 && shift < 0; ++shift) {
-    if (value % 10 != 0) {
+    if (value % 10 != 0 && excess == ExcessDigits::kRefuse) {
       return {.error = DecimalError::kTooManyDecimals};
     }
     value /= 10;
@@ -104,7 +105,8 @@ ParsedDecimal<Integer> scale_significand(const Significand<Integer>& significand
 }  // namespace
 
 template <typename Integer>
-ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator) noexcept {
+ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator,
+                                     ExcessDigits excess) noexcept {
   const bool is_negative = consume_sign(text);
   Significand<Integer> significand;
   const std::int64_t integer_digit_count = consume_digits(text, significand);
@@ -117,7 +119,8 @@ ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char s
   if (integer_digit_count + fraction_digit_count == 0 || !exponent) {
     return {.error = DecimalError::kNotANumber};
   }
-  const ParsedDecimal<Integer> negative = scale_significand(significand, decimals + *exponent - fraction_digit_count);
+  const ParsedDecimal<Integer> negative =
+      scale_significand(significand, decimals + *exponent - fraction_digit_count, excess);
   if (negative.value == std::numeric_limits<Integer>::min() &&
       (!is_negative || std::is_same_v<Integer, std::int64_t>)) {
     return {.error = DecimalError::kOutOfRange};
@@ -125,8 +128,10 @@ ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char s
   return {.value = is_negative ? negative.value : -negative.value, .error = negative.error};
 }
 
-template ParsedDecimal<std::int64_t> parse_decimal(std::string_view text, int decimals, char separator) noexcept;
-template ParsedDecimal<Int128> parse_decimal(std::string_view text, int decimals, char separator) noexcept;
+template ParsedDecimal<std::int64_t> parse_decimal(std::string_view text, int decimals, char separator,
+                                                   ExcessDigits excess) noexcept;
+template ParsedDecimal<Int128> parse_decimal(std::string_view text, int decimals, char separator,
+                                             ExcessDigits excess) noexcept;
 
 std::string describe_decimal_error(DecimalError error, int decimals, Int128 max_value) {
   switch (error) {

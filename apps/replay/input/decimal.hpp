@@ -1,4 +1,4 @@
-// Exact conversion between decimal text and scaled integers. Nothing is ever rounded.
+// Exact conversion between decimal text and scaled integers. Nothing is rounded unless the caller asks for it.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,9 @@ namespace rankscan::replay {
 
 enum class DecimalError : std::uint8_t { kNone, kNotANumber, kTooManyDecimals, kOutOfRange };
 
+// What becomes of the digits after the last decimal. Only a value that is compared with a tolerance may lose them.
+enum class ExcessDigits : std::uint8_t { kRefuse, kDrop };
+
 // Integer is std::int64_t or Int128.
 template <typename Integer>
 struct ParsedDecimal {
@@ -20,7 +23,8 @@ struct ParsedDecimal {
 
 // Parses [sign] digits [separator digits] [e [sign] digits] into value * 10^decimals.
 template <typename Integer = std::int64_t>
-[[nodiscard]] ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator = '.') noexcept;
+[[nodiscard]] ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char separator = '.',
+                                                   ExcessDigits excess = ExcessDigits::kRefuse) noexcept;
 
 // The predicate of a sentence whose subject is the value, such as "has more than 8 decimals".
 [[nodiscard]] std::string describe_decimal_error(DecimalError error, int decimals, Int128 max_value);

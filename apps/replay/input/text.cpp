@@ -11,22 +11,33 @@
 namespace rankscan::replay {
 namespace {
 
-std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text) {
-  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(
-      mapping(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
-  if (!result) {
+// `text` is valid UTF-8. `map_code_point` applies first.
+std::string map_unicode(const std::string& text, int options, utf8proc_custom_func map_code_point = nullptr) {
+  utf8proc_uint8_t* bytes = nullptr;
+  const utf8proc_ssize_t byte_count = utf8proc_map_custom(
+      reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &bytes,
+      static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE | options), map_code_point, nullptr);
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> result(bytes, &std::free);
+  if (byte_count < 0) {
     throw std::bad_alloc();
   }
-  return reinterpret_cast<const char*>(result.get());
+  return {reinterpret_cast<const char*>(result.get()), static_cast<std::size_t>(byte_count)};
 }
+
+constexpr int kCompatibilityFolding = UTF8PROC_COMPAT | UTF8PROC_CASEFOLD | UTF8PROC_IGNORE;
 
 bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
 
 // The apostrophe is among these, so that escaping is reversible.
 bool needs_apostrophe(std::string_view text) { return text.find_first_of("=+-@'\t\r") == 0; }
 
-// For the text after a semicolon, at which a spreadsheet in another locale begins a cell even within quotes.
-bool needs_inner_apostrophe(std::string_view text) { return needs_apostrophe(text) || text.starts_with('"'); }
+// For the `text` after the byte `previous`. A spreadsheet that splits at semicolons
+// ignores the quotes of a comma-delimited field, and so begins a cell after each semicolon and line break.
+bool needs_inner_apostrophe(char previous, std::string_view text) {
+  const bool follows_line_break = previous == '\n' || previous == '\r';
+  return (previous == ';' || (follows_line_break && !text.starts_with('\r'))) &&
+         (needs_apostrophe(text) || text.starts_with('"'));
+}
 
 }  // namespace
 
@@ -65,9 +76,32 @@ bool is_printable_utf8(std::string_view text) {
   return fmt::format("{:?}", text).size() == text.size() + 2 + escape_count;
 }
 
-std::string compose_unicode(const std::string& text) { return map_unicode(utf8proc_NFC, text); }
+std::string compose_unicode(const std::string& text) { return map_unicode(text, 0); }
 
-std::string fold_unicode(const std::string& text) { return map_unicode(utf8proc_NFKC_Casefold, text); }
+std::string fold_unicode(const std::string& text) { return map_unicode(text, kCompatibilityFolding); }
+
+std::string fold_letter_case(const std::string& text) { return map_unicode(text, UTF8PROC_CASEFOLD); }
+
+std::string fold_similar_letters(const std::string& text) {
+  return map_unicode(compose_unicode(text), kCompatibilityFolding,
+                     [](utf8proc_int32_t code_point, void*) { return utf8proc_tolower(utf8proc_toupper(code_point)); });
+}
+
+std::string escape_invalid_utf8(std::string_view text) {
+  std::string escaped;
+  while (!text.empty()) {
+    utf8proc_int32_t code_point = 0;
+    const utf8proc_ssize_t byte_count =
+        utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &code_point);
+    if (byte_count > 0) {
+      escaped.append(text.substr(0, byte_count));
+    } else {
+      escaped.append(fmt::format("\\x{:02x}", static_cast<unsigned char>(text.front())));
+    }
+    text.remove_prefix(std::max<utf8proc_ssize_t>(byte_count, 1));
+  }
+  return escaped;
+}
 
 std::string quote_value(std::string_view text) {
   constexpr std::size_t kMaxQuotedBytes = 100;
@@ -78,7 +112,7 @@ std::string format_csv_text(std::string_view text) {
   std::string field = needs_apostrophe(text) ? "'" : "";
   for (std::size_t index = 0; index < text.size(); ++index) {
     field.append(text[index] == '"' ? 2 : 1, text[index]);
-    field.append(text[index] == ';' && needs_inner_apostrophe(text.substr(index + 1)) ? "'" : "");
+    field.append(needs_inner_apostrophe(text[index], text.substr(index + 1)) ? "'" : "");
   }
   return text.find_first_of(",;\"\r\n") == std::string_view::npos ? field : fmt::format("\"{}\"", field);
 }
@@ -88,7 +122,9 @@ std::string unescape_csv_text(std::string_view field) {
   std::string text;
   for (std::size_t index = 0; index < field.size(); ++index) {
     text += field[index];
-    index += field.substr(index).starts_with(";'") && needs_inner_apostrophe(field.substr(index + 2)) ? 1 : 0;
+    index += field.substr(index + 1).starts_with('\'') && needs_inner_apostrophe(field[index], field.substr(index + 2))
+                 ? 1
+                 : 0;
   }
   return text;
 }

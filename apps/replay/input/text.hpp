@@ -66,11 +66,19 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 [[nodiscard]] std::string compose_unicode(const std::string& text);
 [[nodiscard]] std::string fold_unicode(const std::string& text);
 
+// The same for the form NFC without letter case, in which "MÜLLER" and "Müller" are equal.
+[[nodiscard]] std::string fold_letter_case(const std::string& text);
+// As fold_unicode(), and also equal for the dotted and dotless i, whose case depends on the language.
+[[nodiscard]] std::string fold_similar_letters(const std::string& text);
+
+// Replaces each byte that is not a part of valid UTF-8 by `\xNN`.
+[[nodiscard]] std::string escape_invalid_utf8(std::string_view text);
+
 // Quotes a value for an error message, shortened and with control characters escaped.
 [[nodiscard]] std::string quote_value(std::string_view text);
 
 // A field of a comma-delimited file. Text that a spreadsheet would evaluate as a formula gets a leading apostrophe,
-// also after a semicolon.
+// also after a semicolon or a line break.
 [[nodiscard]] std::string format_csv_text(std::string_view text);
 // Removes those apostrophes from an unquoted field.
 [[nodiscard]] std::string unescape_csv_text(std::string_view field);

@@ -6,7 +6,7 @@
 namespace rankscan::replay {
 
 KeyHasher::KeyHasher(const Schema& schema, std::uint64_t hash_mask, const RowBlock& block, HashWriter& writer)
-    : has_global_keys_(schema.has_global_keys()),
+    : ignores_scope_(schema.has_global_keys() || !schema.filters.empty()),
       key_part_count_(count_key_parts(schema)),
       hash_mask_(hash_mask),
       name_hashes_(block.get_name_hashes()),
@@ -15,7 +15,7 @@ KeyHasher::KeyHasher(const Schema& schema, std::uint64_t hash_mask, const RowBlo
 inline RowHash KeyHasher::combine_hashes(std::uint64_t folded_value, std::uint64_t exact_hash, const Event& event,
                                          bool is_opposite_side) const noexcept {
   const std::uint64_t scope =
-      has_global_keys_ ? 0 : name_hashes_[event.book] + ((event.quantity < 0) != is_opposite_side ? 1 : 0);
+      ignores_scope_ ? 0 : name_hashes_[event.book] + ((event.quantity < 0) != is_opposite_side ? 1 : 0);
   return {hash_object(std::array{folded_value, scope}) & hash_mask_,
           exact_hash * 0x9e37'79b9'7f4a'7c15 >> (64 - kTagBits) & hash_mask_};
 }
@@ -51,7 +51,7 @@ void KeyHasher::add_amendments(const BlockIndex::Batch& batch, const PackedBatch
     }
     add_key(amendment.referenced_key, false);
     // The join also needs a trade with that key on the opposite side, which a negated cancellation would mean.
-    if (!has_global_keys_) add_key(amendment.referenced_key, true);
+    if (!ignores_scope_) add_key(amendment.referenced_key, true);
   }
 }
 

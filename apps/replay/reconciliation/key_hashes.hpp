@@ -22,7 +22,7 @@ class KeyHasher {
   [[nodiscard]] RowHash combine_hashes(std::uint64_t folded_value, std::uint64_t exact_hash, const Event& event,
                                        bool is_opposite_side) const noexcept;
 
-  bool has_global_keys_;
+  bool ignores_scope_;  // A key is declared, or an omitted amendment may name it from another book.
   std::size_t key_part_count_;
   std::uint64_t hash_mask_;
   std::span<const std::uint64_t> name_hashes_;

@@ -12,6 +12,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
+#include "replay/reconciliation/hidden_amendments.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
@@ -187,6 +188,10 @@ class KeyJoin {
       book_reversal(uses.take_record().row);
       return;
     }
+    if (scope == kFilterScope) {
+      check_hidden_amendments(uses, key);
+      return;
+    }
     std::array<KeyState, 2> states;  // An undeclared key has one for each side.
     while (uses.peek_record() != nullptr && uses.peek_record()->scope == scope &&
            uses.peek_record()->get_key() == key) {
@@ -202,6 +207,27 @@ class KeyJoin {
       } else {
         state = {std::move(use.row)};
       }
+    }
+  }
+
+  void check_hidden_amendments(ExternalSorter<KeyUse>& uses, const std::string& key) {
+    HiddenAmendmentCheck check(has_global_keys_);
+    while (uses.peek_record() != nullptr && uses.peek_record()->scope == kFilterScope &&
+           uses.peek_record()->get_key() == key) {
+      KeyUse use = uses.take_record();
+      if (use.row.amendment.hidden == HiddenAmendment::kBookCorrection) {
+        summary_.omitted_corrections.push_back({key, use.row.index, use.row.source});
+      }
+      check.add_row(std::move(use.row), use.is_reference);
+    }
+    if (const Row* const row = check.find_conflict()) {
+      refuse_row(*row, key, &check.get_trade(),
+                 "a filter omits this {0}, but keeps a trade with its key {key} ({earlier}); change the filter so that "
+                 "it treats both rows alike. {1}",
+                 row->amendment.hidden == HiddenAmendment::kCancellation ? "cancellation" : "correction",
+                 has_global_keys_ ? "If they are different trades, declare the filtered column as a key-scope too"
+                                  : "If a correction moves the trade, declare the key; if they are different trades, "
+                                    "also declare the filtered column as a key-scope (see `rankscan schema`)");
     }
   }
 
@@ -492,8 +518,15 @@ void add_key_uses(const InputLayout& layout, Row row, const std::function<void(c
     use.hash = hash_object(fold_key(use.get_key(), count_key_parts(layout.schema)), seed) & layout.limits.hash_mask;
     add_use(use);
   };
+  const bool has_reference = !use.row.amendment.referenced_key.empty();
+  if (use.row.amendment.hidden == HiddenAmendment::kNone) {
+    if (defines_key(use.row)) add_key(false);
+    if (has_reference || use.row.action == RowAction::kReverse) add_key(true);
+  }
+  if (layout.schema.filters.empty()) return;
+  use.scope = kFilterScope;
   if (defines_key(use.row)) add_key(false);
-  if (!use.row.amendment.referenced_key.empty() || use.row.action == RowAction::kReverse) add_key(true);
+  if (has_reference) add_key(true);
 }
 
 JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses, const JoinOutput& output) {

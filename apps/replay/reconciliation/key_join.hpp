@@ -22,6 +22,9 @@
 
 namespace rankscan::replay {
 
+// With filters, each use of a key has a copy in this scope, where it meets the amendments that a filter omits.
+inline constexpr std::uint32_t kFilterScope = UINT32_MAX;
+
 struct KeyUse {
   std::uint64_t hash = 0;  // Equal for all spellings of the key.
   bool is_reference = false;

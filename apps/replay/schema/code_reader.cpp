@@ -7,7 +7,7 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
-#include "replay/schema/number_text.hpp"
+#include "replay/schema/value_comparison.hpp"
 #include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay {
@@ -15,8 +15,8 @@ namespace {
 
 constexpr std::size_t kMaxCachedValueCount = 4096;  // A filtered column may have any number of values.
 constexpr RoleSet kCodedRoles{Role::kSide, Role::kAction};
-// A filter on one of these omits a trade together with its cancellation.
-constexpr RoleSet kBookRoles{Role::kSymbol, Role::kAccount, Role::kCurrency, Role::kKeyScope};
+// A filter on one of these, or on a key scope, usually omits a trade together with its amendments.
+constexpr RoleSet kBookRoles{Role::kSymbol, Role::kAccount, Role::kCurrency};
 
 // The meaning of a value as flags, so that those of a row combine by a bitwise or: a bit for each EventKind, one for
 // a sale, one for each RowAction but kBook, and the following.
@@ -42,12 +42,6 @@ inline RowMeaning decode_meaning(std::uint32_t flags) {
   return meaning;
 }
 
-// Only a declared key lets a correction move its trade into another book.
-bool may_correct_book(const BoundColumn& column, const Schema& schema) {
-  return column.declaration.roles.intersects({Role::kSymbol, Role::kAccount, Role::kCurrency}) &&
-         schema.has_global_keys();
-}
-
 // kBook and an absent side are neutral. Returns false if the two contradict each other.
 bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
   const bool is_consistent =
@@ -71,9 +65,10 @@ const Code* find_declared_code(std::string_view value, const std::vector<Code>& 
   return std::ranges::count_if(codes, matches) == 1 ? &*std::ranges::find_if(codes, matches) : nullptr;
 }
 
-bool matches_filter(std::string_view value, const BoundColumn& column, bool is_excluding) {
+bool matches_filter(std::string_view value, const BoundColumn& column, const Schema& schema, bool is_excluding) {
   return std::ranges::any_of(column.filters, [&](const RowFilter& filter) {
-    return filter.is_excluding == is_excluding && equals_ignoring_case(value, filter.value);
+    return filter.is_excluding == is_excluding &&
+           compare_field(value, filter.value, column, schema) == ValueRelation::kEqual;
   });
 }
 
@@ -102,19 +97,17 @@ std::optional<RowMeaning> find_single_meaning(std::string_view value, const Boun
   if (const std::optional<RowAction> action = find_documented_action(value, column.name)) {
     return RowMeaning{.action = *action};
   }
-  return matches_filter(value, column, false) ? std::optional(RowMeaning{}) : std::nullopt;
+  return matches_filter(value, column, schema, false) ? std::optional(RowMeaning{}) : std::nullopt;
 }
 
 // A spreadsheet writes "001001" as "1001", which the filter would then miss.
-void check_filter_spelling(std::string_view value, const BoundColumn& column) {
-  const auto get_number = [](std::string_view text) {
-    return parse_plain_number(text.substr(text.starts_with('\'') ? 1 : 0), '.');
-  };
+void check_filter_spelling(std::string_view value, const BoundColumn& column, const Schema& schema) {
   for (const RowFilter& filter : column.filters) {
-    if (get_number(value) != kNoPlainNumber && get_number(value) == get_number(filter.value)) {
-      throw InputError(fmt::format(
-          "column {0} is {1}, which is another spelling of the filter's {2}; pass --where or --where-not for {1} too",
-          quote_value(column.name), quote_value(value), quote_value(filter.value)));
+    if (compare_field(value, filter.value, column, schema) == ValueRelation::kSimilar) {
+      throw InputError(
+          fmt::format("column {0} is {1}, which may be another spelling of the filter's {2}; pass --where or "
+                      "--where-not for {1} too",
+                      quote_value(column.name), quote_value(value), quote_value(filter.value)));
     }
   }
 }
@@ -186,17 +179,41 @@ CodeReader::CodeReader(const ColumnBinding& binding, const Schema& schema) : bin
 bool CodeReader::is_excluded(std::span<const std::string_view> fields, bool is_complete) const {
   return std::ranges::any_of(columns_, [&](const CodedColumn& column) {
     const BoundColumn& bound = binding_.columns[column.index];
-    return column.index < fields.size() && matches_filter(fields[column.index], bound, true) &&
-           !(is_complete && may_correct_book(bound, schema_));
+    if (column.index >= fields.size() || bound.filters.empty() || (is_complete && may_omit_amendment(bound))) {
+      return false;
+    }
+    const std::uint32_t flags = column.flags.find(fields[column.index]);
+    return flags != TextIndex::kAbsent ? (flags & kExcludedFlag) != 0
+                                       : matches_filter(fields[column.index], bound, schema_, true);
   });
+}
+
+// Whether a filter on `column` may omit an amendment, but neither its trade nor all rows with its action.
+bool CodeReader::may_omit_amendment(const BoundColumn& column) const {
+  const RoleSet roles = column.declaration.roles;
+  return !binding_.get_columns(Role::kKey).empty() && !roles.empty() && !roles.intersects(kCodedRoles) &&
+         !roles.intersects({Role::kKey, Role::kReference}) &&
+         (roles.intersects(kBookRoles) || !roles.contains(Role::kKeyScope));
+}
+
+RowMeaning CodeReader::describe_omitted_row(const RowMeaning& meaning, bool is_book_omitted) const {
+  if (meaning.action == RowAction::kBook || meaning.action == RowAction::kSkip) {
+    return {.action = RowAction::kSkip, .is_omitted = meaning.action == RowAction::kBook};
+  }
+  // Only a declared key lets a correction move its trade into another book.
+  const HiddenAmendment hidden = meaning.action != RowAction::kCorrect ? HiddenAmendment::kCancellation
+                                 : !is_book_omitted                    ? HiddenAmendment::kCorrection
+                                 : schema_.has_global_keys()           ? HiddenAmendment::kNone
+                                                                       : HiddenAmendment::kBookCorrection;
+  return {meaning.side, RowAction::kCancel, true, hidden};
 }
 
 CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, const BoundColumn& column) const {
   ValueMeaning result;
-  if (matches_filter(value, column, true)) {
+  if (matches_filter(value, column, schema_, true)) {
     result.selection = Selection::kExcluded;
-  } else if (!matches_filter(value, column, false)) {
-    check_filter_spelling(value, column);
+  } else if (!matches_filter(value, column, schema_, false)) {
+    check_filter_spelling(value, column, schema_);
     const bool has_including_filter = !std::ranges::all_of(column.filters, &RowFilter::is_excluding);
     result.selection = has_including_filter ? Selection::kNotSelected : Selection::kSelected;
   }
@@ -302,6 +319,7 @@ void CodeReader::read_trade_sides(FieldBlock& block, BlockValues<int>& signs) co
 RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fields) const {
   constexpr RowMeaning kSkipped{.action = RowAction::kSkip};
   RowMeaning total;
+  bool is_row_omitted = false;
   bool is_book_omitted = false;
   std::size_t conflict_index = kNoColumn;
   std::size_t filter_index = kNoColumn;
@@ -310,12 +328,14 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
   for (const auto& [index, cached_flags, flags] : columns_) {
     const BoundColumn& column = binding_.columns[index];
     const bool is_omitted = (flags & kNotSelectedFlag) != 0;
-    if ((flags & kExcludedFlag) != 0 || (is_omitted && column.declaration.roles.intersects(kBookRoles) &&
+    const bool is_book_column = column.declaration.roles.intersects(kBookRoles);
+    if ((flags & kExcludedFlag) != 0 || (is_omitted && (is_book_column || column.has_role(Role::kKeyScope)) &&
                                          !is_null_value(fields[index], schema_.null_markers))) {
-      if (!may_correct_book(column, schema_)) {
+      if (!may_omit_amendment(column)) {
         return kSkipped;
       }
-      is_book_omitted = true;
+      is_row_omitted = true;
+      is_book_omitted = is_book_omitted || is_book_column;
     }
     conflict_index = merge_meaning(total, decode_meaning(flags)) ? conflict_index : index;
     filter_index = is_omitted ? index : filter_index;
@@ -324,9 +344,8 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
       unknown_index = index;
     }
   }
-  if (is_book_omitted) {
-    if (total.action != RowAction::kBook && total.action != RowAction::kCorrect) return kSkipped;
-    return {.action = total.action == RowAction::kBook ? RowAction::kSkip : RowAction::kCancel, .is_omitted = true};
+  if (is_row_omitted) {
+    return describe_omitted_row(total, is_book_omitted);
   }
   const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
   if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {

@@ -17,9 +17,10 @@ namespace rankscan::replay {
 struct RowMeaning {
   std::optional<SideMeaning> side;
   RowAction action = RowAction::kBook;
-  // The row is in a book that a filter omits, and books a trade, with the action kSkip, or corrects one. A correction
-  // has the action kCancel, which applies only if the trade was in another book.
+  // A filter omits the row, which books a trade, with the action kSkip, or amends one, with the action kCancel. That
+  // applies only to a correction that is not `hidden`, and only if its trade was in another book.
   bool is_omitted = false;
+  HiddenAmendment hidden = HiddenAmendment::kNone;
 
   friend bool operator==(const RowMeaning&, const RowMeaning&) = default;
 };
@@ -35,7 +36,7 @@ class CodeReader {
   CodeReader(const ColumnBinding& binding, const Schema& schema);
 
   // Whether an excluding filter matches one of `fields`, which may be fewer than the columns. If the row
-  // `is_complete` and may move a trade out of another book, only read_meaning can tell.
+  // `is_complete` and may amend a trade that is not omitted, only read_meaning can tell.
   [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields, bool is_complete) const;
   // A row that a filter omits has the action kSkip. Throws InputError for an unknown or contradictory code.
   void read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning);
@@ -61,6 +62,8 @@ class CodeReader {
     std::uint32_t row_flags = 0;  // Of the current row.
   };
 
+  [[nodiscard]] bool may_omit_amendment(const BoundColumn& column) const;
+  [[nodiscard]] RowMeaning describe_omitted_row(const RowMeaning& meaning, bool is_book_omitted) const;
   [[nodiscard]] ValueMeaning find_value_meaning(std::string_view value, const BoundColumn& column) const;
   [[nodiscard]] std::uint32_t add_value(CodedColumn& column, std::string_view value);
   [[nodiscard]] RowMeaning resolve_skipped_row(std::span<const std::string_view> fields) const;

@@ -22,6 +22,7 @@ struct BoundColumn {
   ColumnDeclaration declaration;  // Its roles include a documented one.
   std::vector<RowFilter> filters;
   std::vector<std::string> sample_values;  // The first few distinct ones that are not empty.
+  bool has_typed_numbers = false;          // Their text says nothing about the decimal separator of other columns.
 
   [[nodiscard]] bool has_role(Role role) const noexcept { return declaration.roles.contains(role); }
   // Whether nothing says what the column means. An including filter does, because it leaves only the listed values.

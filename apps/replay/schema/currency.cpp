@@ -31,9 +31,31 @@ constexpr auto kDollarCodes = std::to_array<std::string_view>(
     {"USD", "USDT", "USDC", "CAD", "AUD", "NZD", "HKD", "SGD", "TWD", "MXN", "ARS", "CLP", "COP", "BRL"});
 constexpr auto kYenCodes = std::to_array<std::string_view>({"JPY", "CNY", "CNH"});
 
+// Spellings that look like a minor unit, and have a code in upper case.
+constexpr auto kUnitCodes = std::to_array<std::pair<std::string_view, std::string_view>>({{"GBx", "GBX"},
+                                                                                          {"ZAc", "ZAC"},
+                                                                                          {"ZAr", "ZAC"},
+                                                                                          {"ILa", "ILA"},
+                                                                                          {"ILs", "ILA"},
+                                                                                          {"USc", "USC"},
+                                                                                          {"USx", "USX"},
+                                                                                          {"EUc", "EUC"},
+                                                                                          {"KWf", "KWF"},
+                                                                                          {"USDt", "USDT"}});
+
+// Market data marks a price in cents by one lower-case letter at the end of the code, as in "USd" or "ZARc".
+bool is_minor_unit(std::string_view code) {
+  const auto is_upper_case = [](char character) { return character >= 'A' && character <= 'Z'; };
+  return code.size() >= 3 && is_letter(code.back()) && !is_upper_case(code.back()) &&
+         std::all_of(code.begin(), code.end() - 1, is_upper_case);
+}
+
 Currency make_currency(std::string_view code) {
+  const auto* const unit = std::ranges::find(kUnitCodes, code, &std::pair<std::string_view, std::string_view>::first);
+  code = unit == kUnitCodes.end() ? code : unit->second;
   Currency currency;
   std::ranges::transform(code, currency.bytes.begin(), to_upper);
+  if (is_minor_unit(code)) currency.bytes[code.size() - 1] = code.back();
   return currency;
 }
 
@@ -66,6 +88,11 @@ std::optional<Currency> parse_currency(std::string_view text) {
     return std::nullopt;
   }
   return make_currency(text);
+}
+
+bool is_common_minor_unit(std::string_view text) {
+  return is_minor_unit(text) &&
+         std::ranges::any_of(kCommonCodes, [&](std::string_view code) { return equals_ignoring_case(text, code); });
 }
 
 std::optional<Currency> merge_currencies(const Currency& left, const Currency& right) noexcept {

@@ -9,7 +9,7 @@
 
 namespace rankscan::replay {
 
-// An upper-case code such as "USD", or a sign that several currencies share: "$" or "¥".
+// An upper-case code such as "USD", a minor unit such as "USd", or a sign that several currencies share: "$" or "¥".
 struct Currency {
   std::array<char, 8> bytes{};  // Padded with zeros. All are zero if no currency is stated.
 
@@ -23,6 +23,9 @@ struct Currency {
 
 // Returns nullopt unless `text` is a currency sign, or a code of up to 8 letters and digits.
 [[nodiscard]] std::optional<Currency> parse_currency(std::string_view text);
+
+// Whether `text` is a common code whose last letter is in lower case, as "GBp" is.
+[[nodiscard]] bool is_common_minor_unit(std::string_view text);
 
 // The more specific of two currencies, or nullopt if they contradict each other. An empty one contradicts none.
 [[nodiscard]] std::optional<Currency> merge_currencies(const Currency& left, const Currency& right) noexcept;

@@ -34,7 +34,8 @@ bool remove_negation(std::string_view& text) {
 }
 
 // `text` has no sign. A number with groups begins with a nonzero digit, and has one kind of mark and no exponent.
-ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, int decimals, char separator) {
+ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, int decimals, char separator,
+                                      ExcessDigits excess) {
   const std::array<std::string_view, 6> marks{
       separator == '.' ? "," : ".", " ", "'", kNoBreakSpace, "\u202F", "\u2019"};
   const std::size_t first_group_size = count_leading_digits(text);
@@ -50,12 +51,12 @@ ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, i
       text.remove_prefix(mark->size() + kGroupDigitCount);
     }
   }
-  return parse_decimal<Int128>(plain.append(text), decimals, separator);
+  return parse_decimal<Int128>(plain.append(text), decimals, separator, excess);
 }
 
 }  // namespace
 
-ParsedNumber parse_number(std::string_view text, int decimals, char separator) {
+ParsedNumber parse_number(std::string_view text, int decimals, char separator, ExcessDigits excess) {
   // The sign may be on either side of the currency, as in "-$5" and "$-5".
   const bool has_leading_dash = text.starts_with('-');
   bool is_negative = remove_negation(text);
@@ -68,8 +69,8 @@ ParsedNumber parse_number(std::string_view text, int decimals, char separator) {
   if (text.empty() || !(is_digit(text.front()) || text.front() == '.' || text.front() == ',')) {
     return {.error = DecimalError::kNotANumber};
   }
-  const ParsedDecimal<Int128> point = parse_magnitude(text, is_negative, decimals, '.');
-  const ParsedDecimal<Int128> comma = parse_magnitude(text, is_negative, decimals, ',');
+  const ParsedDecimal<Int128> point = parse_magnitude(text, is_negative, decimals, '.', excess);
+  const ParsedDecimal<Int128> comma = parse_magnitude(text, is_negative, decimals, ',', excess);
   const bool fits_point = point.error != DecimalError::kNotANumber;
   if (fits_point != (comma.error != DecimalError::kNotANumber)) {
     return fits_point ? ParsedNumber{point.value, point.error, SeparatorEvidence::kPoint, currency}

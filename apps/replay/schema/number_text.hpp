@@ -1,4 +1,4 @@
-// The spellings of a number: decimal points and commas, digit groups, signs and currencies. Nothing is rounded.
+// The spellings of a number: decimal points and commas, digit groups, signs and currencies.
 #pragma once
 
 #include <algorithm>
@@ -30,7 +30,8 @@ struct ParsedNumber {
 };
 
 // An ambiguous number is read with `separator`, and any other with the separator that it fits.
-[[nodiscard]] ParsedNumber parse_number(std::string_view text, int decimals, char separator);
+[[nodiscard]] ParsedNumber parse_number(std::string_view text, int decimals, char separator,
+                                        ExcessDigits excess = ExcessDigits::kRefuse);
 
 [[nodiscard]] inline bool is_number(std::string_view text) {
   return parse_number(text, 0, '.').error != DecimalError::kNotANumber;

@@ -70,6 +70,14 @@ enum class RowAction : std::uint8_t {
   kSkip,     // No RowBatch has such a row.
 };
 
+// An amendment that a filter omits changes no trade, so it must not name one that the filter keeps.
+enum class HiddenAmendment : std::uint8_t {
+  kNone,
+  kCancellation,    // Or a reversal.
+  kCorrection,      // A column other than those of the book omits it.
+  kBookCorrection,  // Its book is omitted, and its key is not declared.
+};
+
 struct SideMeaning {
   EventKind kind = EventKind::kTrade;
   bool is_sale = false;

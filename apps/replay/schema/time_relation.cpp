@@ -57,6 +57,15 @@ std::optional<EventTime> apply_layout(EventTime time, DateLayout layout) {
 
 }  // namespace
 
+bool may_be_on_date(const EventTime& time, const EventTime& date) noexcept {
+  const auto is_matching_layout = [&](DateLayout layout) {
+    return (date.date_layouts & get_layout_bit(layout)) != 0 &&
+           count_days(get_written_numbers(date), layout) == get_local_day(time);
+  };
+  return get_local_day(date) == get_local_day(time) ||
+         (date.is_ambiguous() && std::ranges::any_of(kDateLayouts, is_matching_layout));
+}
+
 TimeRelation compare_unlike_times(const EventTime& left, const EventTime& right) noexcept {
   if (left.base != right.base && !(has_date(left) && has_date(right))) {
     return TimeRelation::kUnknown;

@@ -14,6 +14,9 @@ enum class TimeRelation : std::uint8_t {
   kUnknown,  // The bases differ, or the relation depends on a date order or a zone that is not known.
 };
 
+// Whether `time` is on the day of `date`, in any reading of `date`.
+[[nodiscard]] bool may_be_on_date(const EventTime& time, const EventTime& date) noexcept;
+
 [[nodiscard]] TimeRelation compare_unlike_times(const EventTime& left, const EventTime& right) noexcept;
 
 // The relation of `left` to `right`. Both have a value.

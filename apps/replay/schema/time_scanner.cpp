@@ -175,6 +175,7 @@ class TimeScanner {
     const std::string_view word = consume_word(text_);
     if (const int month = find_name(kMonthNames, word); month != 0 && month_ == 0 && !is_date_complete()) {
       month_ = month;
+      is_month_second_ = number_count_ == 1;
       return true;
     }
     // A timestamp of kdb+ has a D between its date and its time.
@@ -249,6 +250,7 @@ class TimeScanner {
     if (month_ != 0) {
       parts_.date = is_year_first ? DateNumbers{first, month_, second} : DateNumbers{second, month_, first};
     }
+    parts_.may_be_year_first = is_month_second_ && !is_year_first && second <= 31;
     parts_.has_fixed_layout = month_ != 0 || is_year_first;
     parts_.date_layouts = parts_.has_fixed_layout ? get_layout_bit(DateLayout::kYearFirst)
                           : separator_ == '.'     ? get_layout_bit(DateLayout::kDayFirst)
@@ -263,6 +265,7 @@ class TimeScanner {
   std::size_t number_count_ = 0;  // Of the date.
   int month_ = 0;                 // From 1, if it is written as a name.
   char separator_ = '\0';         // After the first number of the date.
+  bool is_month_second_ = false;
   bool follows_date_number_ = false;
   bool has_leading_word_ = false;
   std::optional<bool> is_afternoon_;

@@ -19,6 +19,7 @@ struct Zone {
   std::uint16_t name_hash = 0;  // Of a name whose offset is unknown.
 
   [[nodiscard]] bool empty() const noexcept { return !minutes && name_hash == 0; }
+  friend bool operator==(const Zone&, const Zone&) = default;
 };
 
 struct Clock {
@@ -28,8 +29,9 @@ struct Clock {
 
 struct TimeParts {
   DateNumbers date{};
-  std::uint8_t date_layouts = 0;  // Those that the notation allows, or 0 without a date.
-  bool has_fixed_layout = false;  // The notation shows the layout, as a month name or a leading year does.
+  std::uint8_t date_layouts = 0;   // Those that the notation allows, or 0 without a date.
+  bool has_fixed_layout = false;   // The notation shows the layout, as a month name or a leading year does.
+  bool may_be_year_first = false;  // As "27-Mar-10", whose day is first unless the file's order says otherwise.
   std::optional<Clock> clock;
   Zone zone;
   // The text that consume_minutes() has read, or an empty range.

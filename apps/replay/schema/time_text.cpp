@@ -93,9 +93,23 @@ struct ParsedField {
   bool is_unix_count = false;  // Within the limits of convert_unix_count().
 };
 
-std::optional<ParsedField> convert_parts(const std::optional<TimeParts>& parts, std::uint8_t file_layouts) {
+enum class FieldKind : std::uint8_t { kDate, kTime, kTimeBesideDate };
+
+// Spreadsheets, databases and data frames export a time of day with one of these dates. Beside a date column it may be
+// shifted by a zone.
+bool is_placeholder_day(std::int64_t day, FieldKind kind) {
+  constexpr auto kPlaceholders =
+      std::to_array<DateNumbers>({{1899, 12, 30}, {1899, 12, 31}, {1900, 1, 1}, {1904, 1, 1}, {1970, 1, 1}});
+  return day <= 0 && (kind == FieldKind::kTimeBesideDate ||
+                      std::ranges::count(kPlaceholders, get_date_numbers(day, DateLayout::kYearFirst)) > 0);
+}
+
+std::optional<ParsedField> convert_parts(std::optional<TimeParts> parts, FieldKind kind, std::uint8_t file_layouts) {
   if (!parts) {
     return std::nullopt;
+  }
+  if (parts->may_be_year_first && file_layouts == get_layout_bit(DateLayout::kYearFirst)) {
+    std::swap(parts->date.front(), parts->date.back());
   }
   EventTime time = make_time(parts->clock.value_or(Clock{0, kDayNs}), TimeBase::kTimeOfDay);
   if (parts->date_layouts != 0) {
@@ -117,8 +131,7 @@ std::optional<ParsedField> convert_parts(const std::optional<TimeParts>& parts, 
     if (parts->has_fixed_layout || (time.is_ambiguous() && !has_other_day)) {
       time.date_layouts = 0;
     }
-    // A spreadsheet exports a time of day with a date such as 1899-12-30, and a database with 1970-01-01.
-    if (*first_day > 0 || !parts->clock) {
+    if (!parts->clock || !is_placeholder_day(*first_day, kind)) {
       time.nanoseconds += *first_day * kDayNs;
       time.base = TimeBase::kLocal;
     } else {
@@ -127,8 +140,6 @@ std::optional<ParsedField> convert_parts(const std::optional<TimeParts>& parts, 
   }
   return ParsedField{time, parts->zone, parts->minutes_begin, parts->minutes_end};
 }
-
-enum class FieldKind : std::uint8_t { kDate, kTime, kTimeBesideDate };
 
 // Digits without separators: a date as YYYYMMDD, YYMMDD or DDMMYYYY, or a time of day as HHMMSS.
 std::optional<TimeParts> scan_compact_field(std::string_view text, const Count& count, FieldKind kind) {
@@ -159,12 +170,12 @@ std::optional<ParsedField> parse_field(std::string_view text, std::string_view f
     return ParsedField{.time = time, .is_unix_count = convert_unix_count(*count) == time};
   }
   if (!format.empty() || !count) {
-    return convert_parts(format.empty() ? scan_time(text) : scan_formatted_time(text, format), layouts);
+    return convert_parts(format.empty() ? scan_time(text) : scan_formatted_time(text, format), kind, layouts);
   }
   if (const std::optional<EventTime> time = convert_unix_count(*count)) {
     return ParsedField{.time = *time, .is_unix_count = true};
   }
-  if (const std::optional<ParsedField> field = convert_parts(scan_compact_field(text, *count, kind), layouts)) {
+  if (const std::optional<ParsedField> field = convert_parts(scan_compact_field(text, *count, kind), kind, layouts)) {
     return field;
   }
   const std::optional<EventTime> time = convert_day_count(*count);
@@ -241,6 +252,22 @@ std::string format_time(const EventTime& time) {
   return time.base == TimeBase::kUtc ? text + 'Z' : text;
 }
 
+bool is_instant_after_midnight(std::string_view text) {
+  const std::size_t clock_offset = text.find('T');
+  return text.ends_with('Z') && clock_offset != std::string_view::npos &&
+         text.find_first_not_of("0:.", clock_offset + 1) != text.size() - 1;
+}
+
+CountReading classify_count(std::string_view text) {
+  constexpr int kFirstYear = 1989;  // As for a Unix timestamp.
+  const std::optional<Count> count = parse_count(text);
+  if (!count || !convert_unix_count(*count)) return CountReading::kOther;
+  const std::optional<TimeParts> parts = scan_time(text);
+  return parts && parts->date.front() >= kFirstYear && count_days(parts->date, DateLayout::kYearFirst)
+             ? CountReading::kBoth
+             : CountReading::kUnix;
+}
+
 bool is_time_format(std::string_view format) { return find_unit_ns(format) != 0 || is_time_pattern(format); }
 
 [[gnu::flatten]] bool TimeParser::parse_like_previous(const TimeFields& fields, EventTime& time) const noexcept {
@@ -278,6 +305,9 @@ std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
   }
   if (fields.date.empty() && fields.time.empty()) {
     return EventTime{};
+  }
+  if (syntax_.has_typed_dates && is_instant_after_midnight(fields.date)) {
+    return std::nullopt;
   }
   const auto parse_date = [&] {
     return parse_field(fields.date, syntax_.date_format, FieldKind::kDate, syntax_.date_layouts);

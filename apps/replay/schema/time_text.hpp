@@ -27,7 +27,20 @@ struct TimeSyntax {
   std::string date_format;
   std::string time_format;
   std::uint8_t date_layouts = kAllDateLayouts;
+  // The date column is typed, and has a time column beside it. Its zone is lost, so it must have no instant after
+  // midnight: a local midnight east of Greenwich is on the previous day in UTC.
+  bool has_typed_dates = false;
 };
+
+// `text` is that of a typed date.
+[[nodiscard]] bool is_instant_after_midnight(std::string_view text);
+
+enum class CountReading : std::uint8_t {
+  kOther,
+  kUnix,
+  kBoth,  // A Unix timestamp, or a date from 1989 on and a time without separators.
+};
+[[nodiscard]] CountReading classify_count(std::string_view text);
 
 // The fields of one row. Any may be empty, and each of the first two may hold both a date and a time of day.
 struct TimeFields {

@@ -15,13 +15,6 @@ std::string_view remove_first_word(std::string_view& list) {
   return word;
 }
 
-bool contains_word(std::string_view list, std::string_view word) {
-  while (!list.empty()) {
-    if (remove_first_word(list) == word) return true;
-  }
-  return false;
-}
-
 struct RoleNames {
   Role role;
   std::string_view name;
@@ -98,6 +91,13 @@ constexpr auto kActions = std::to_array<ActionNames>({
 constexpr auto kNullWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
 
 }  // namespace
+
+bool contains_word(std::string_view list, std::string_view word) {
+  while (!list.empty()) {
+    if (remove_first_word(list) == word) return true;
+  }
+  return false;
+}
 
 std::optional<DocumentedName> find_documented_name(std::string_view column_name) {
   const std::string name = normalize_name(column_name);

@@ -20,6 +20,9 @@ struct DocumentedName {
   bool is_general = false;   // A key, date or time that is ignored beside one with a specific name.
 };
 
+// `list` has words between single spaces.
+[[nodiscard]] bool contains_word(std::string_view list, std::string_view word);
+
 // Names and codes match regardless of letter case, spaces and punctuation.
 [[nodiscard]] std::optional<DocumentedName> find_documented_name(std::string_view column_name);
 [[nodiscard]] std::optional<SideMeaning> find_documented_side(std::string_view value);

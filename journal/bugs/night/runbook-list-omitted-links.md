@@ -6,6 +6,6 @@
 
 **Cause.** The runbook listed the files with `find -type f`.
 
-**Fix.** It uses `find -L ! -type d`, which also lists a dangling link, so that the job names the missing file.
+**Fix.** It uses `find -L` with `! -type d`, which also lists a dangling link, so that the job names the missing file.
 
-**Test.** The tester's script, which runs the page's command. No test of the project runs that command.
+**Test.** `FileListTest.TheRunbookListsLinkedFilesAndNoTemporaryOne` runs the page's command.

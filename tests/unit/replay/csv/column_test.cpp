@@ -179,9 +179,13 @@ TEST(FilterTest, WhereOmitsNoRowThatMayChangeTheOthers) {
   expect_error(text + "1,x,Trade Cancel,A,buy,1,2\n", "would omit a cancellation", schema);
   expect_error(text + "2,x,Partially filled,A,buy,1,2\n", R"(--where-not "status=Partially filled")", schema);
   expect_error(text + ",N/A,Done,A,split,2,\n", "would omit a split for its empty field", schema);
-  EXPECT_EQ(describe_events(text + "2,x,Trade Cancel,B,buy,1,2\n",
-                            add_filters({{"desk", "x"}, {"status", "done"}, {"symbol", "A"}})),
-            "A buy 1 2");
+  const ParsedFiles result = parse_text(text + "2,x,Trade Cancel,B,buy,1,2\n",
+                                        add_filters({{"desk", "x"}, {"status", "done"}, {"symbol", "A"}}));
+  EXPECT_EQ(describe_rows(result.rows) + result.error, "A buy 1 2;  buy 0 0 cancel");
+  EXPECT_EQ(result.amendments.at(0).hidden, HiddenAmendment::kCancellation);
+  EXPECT_EQ(result.summary.skipped_row_count, 1U);
+  const Schema counted = make_schema(R"("desk": "ignore")", R"("trailer": {"first_field": "T", "row_count_field": 2})");
+  EXPECT_EQ(parse_text(text + "2,x,Trade Cancel,B,buy,1,2\nT,2\n", add_filters({{"symbol", "A"}}, counted)).error, "");
 }
 
 TEST(FilterTest, WhereOmitsNoValueOfUnknownMeaning) {
@@ -206,6 +210,14 @@ TEST(FilterTest, AFilterDoesNotMissAnotherSpellingOfItsNumber) {
                   SizeIs(is_excluding ? 1 : 2));
     }
   }
+}
+
+TEST(ColumnTest, AnAbsentOptionalMultiplierHasItsDefault) {
+  const std::string first = R"("size": {"role": "multiplier", "optional": true, "default": 100})";
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,1,2\n", make_schema(first)), "A buy 1 200");
+  EXPECT_EQ(describe_events("size," + kEventHeader + "5,A,buy,1,2\n", make_schema(first)), "A buy 1 10");
+  expect_error(kEventHeader, R"(different "default" values)",
+               make_schema(first + R"(, "lot": {"role": "multiplier", "optional": true, "default": 10})"));
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Delimiters, quotes, titles, footers and the spellings of numbers are detected, and what is ambiguous is refused.
+#include <random>
+
 #include "replay/csv/table.hpp"
 #include "replay/csv/table_start.hpp"
 #include "unit/replay/csv/parsed_rows.hpp"
@@ -304,6 +306,43 @@ TEST(TableTest, ReadsAnotherKindOfTableWithTheSameSyntax) {
   const auto numbers = parse_table_numbers(*table, std::vector<std::size_t>{1}, std::vector{1}, std::nullopt);
   EXPECT_TRUE(numbers[0]->value == 12'340 && numbers[1]->value == -25 && !numbers[2]);
   EXPECT_EQ(numbers[1]->currency.get_text(), "EUR");
+}
+
+TEST(CommentTest, OnlyARawLineIsAComment) {
+  const Schema schema = make_schema(R"("order": "keep")", R"("comment_prefix": "#")");
+  const std::string table = "order," + kEventHeader + "1,A,buy,1,5\n";
+  for (const char* rows : {"\"#2\",A,buy,2,5\n", "# Note, \"late fills\n2,A,buy,2,5\n# end\"\n",
+                           "#\"3\",\"A\",buy,3,5\n\"2\",A,buy,2,5\n", "  #3,A,buy,3,5\n2,A,buy,2,5\n",
+                           "# Note, \"late fills\n\"2\",A,buy,2,5\n# end\"\n", "\"2\n#\",A,buy,2,5\r# 5\" disk"}) {
+    EXPECT_EQ(describe_events(table + rows, schema), "A buy 1 5; A buy 2 5") << rows;
+  }
+  std::string text = table;
+  for (int row = 0; row < 50; ++row) text += "REM,A,buy,1,5\nREMY,A,buy,1,5\n";
+  EXPECT_THAT(parse_rows(text, make_schema(R"("order": "keep")", R"("comment_prefix": "REM,")")), SizeIs(51));
+}
+
+TEST(CommentTest, CommentsWithAnyQuotesChangeNoRow) {
+  const std::array<std::string, 6> pieces{"\"", ",", "\\", " ", "x", ",\"a\""};
+  const std::array<std::string, 3> line_ends{"\n", "\r\n", "\r"};
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    std::mt19937 random(seed);
+    const std::string prefix = seed % 2 == 0 ? "#" : "REM ";
+    const bool has_backslashes = seed % 5 == 0;
+    const std::string& line_end = line_ends[seed % line_ends.size()];
+    std::string text = "note,symbol,side,quantity,price" + line_end;
+    std::string expected;
+    for (int row = 1; row <= 20; ++row) {
+      for (; random() % 2 == 0; text += line_end) {
+        text += (random() % 4 == 0 ? "  " : "") + prefix;
+        for (auto count = random() % 40; count > 0; --count) text += pieces[random() % pieces.size()];
+      }
+      const std::string note = fmt::format("\"{0}{1}{0}{2}\"", prefix, line_end, has_backslashes ? "\\\"" : "\"\"");
+      text += fmt::format("{},A,buy,{},5{}", random() % 2 == 0 ? note : "x", row, line_end);
+      expected += fmt::format("{}A buy {} 5", row == 1 ? "" : "; ", row);
+    }
+    const Schema schema = make_schema(R"("note": "keep")", fmt::format(R"("comment_prefix": "{}")", prefix));
+    EXPECT_EQ(describe_events(text, schema), expected) << text;
+  }
 }
 
 }  // namespace

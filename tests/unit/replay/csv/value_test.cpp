@@ -217,5 +217,16 @@ TEST(OrderValueTest, ReadsTimesAndSequenceNumbers) {
             "2031-03-04T10:00Z");
 }
 
+TEST(AmountTest, AProductOfDoublesIsComparedWithTheTolerance) {
+  const Schema schema = make_schema(R"("amount": "amount", "tax": "charge")");
+  const std::string header = "amount,tax," + kEventHeader;
+  for (const char* values : {"0.30000000000000004,0", "3.0000000000000004e-1,5.551115123125783e-17",
+                             "0.3000000000000000444089209850062616169452667236328125,"}) {
+    EXPECT_EQ(describe_events(header + values + ",A,buy,3,0.1\n", schema), "A buy 3 0.1");
+  }
+  expect_error(header + "0.31000000000000004,0,A,buy,3,0.1\n", "differs by more than", schema);
+  expect_error(header + "0.3,0,A,buy,3,0.10000000000000001\n", "more than 8 decimals", schema);
+}
+
 }  // namespace
 }  // namespace rankscan::replay::test

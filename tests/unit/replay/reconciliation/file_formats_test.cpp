@@ -82,6 +82,25 @@ TEST(FileFormats, DetectsEveryTruncationAndCorruptionOfACompressedFile) {
   }
 }
 
+TEST(FileFormats, ACompressedFileMayBeTruncatedAfterAMember) {
+  for (const auto compress : {compress_gzip, compress_zstd}) {
+    const std::string first_member = compress(kHeader + "A,buy,1,18");
+    EXPECT_THAT(convert_text(first_member + compress("7\n")), ElementsAre(make_whole_trade(1, 187)));
+    expect_message(first_member, "the last row has no line end");
+    EXPECT_EQ(convert_events({first_member}, {.allows_missing_line_end = true}).size(), 1);
+  }
+}
+
+TEST(FileFormats, ACompressedFileHasCommentsWithQuotes) {
+  const std::string text = kHeader + "# 5\" disk\n\"A\",buy,1,5\n  #,\"\n\"A\",buy,2,5\n";
+  for (std::size_t chunk_bytes = 1; chunk_bytes < 40; chunk_bytes += 3) {
+    EXPECT_THAT(
+        convert_files({compress_zstd(text)}, {.comment_prefix = "#"}, {.thread_count = 1, .chunk_bytes = chunk_bytes})
+            .batch.events,
+        ElementsAre(make_whole_trade(1, 5), make_whole_trade(2, 5)));
+  }
+}
+
 TEST(FileFormats, GzipDataMayEndWithZerosButNotContinueAfterThem) {
   const std::string padded = compress_gzip(kHeader + "A,buy,1,5\n") + std::string(300'000, '\0');
   EXPECT_THAT(convert_text(padded), ElementsAre(make_whole_trade(1, 5)));
