@@ -141,7 +141,8 @@ std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, c
                             {.stage = stage,
                              .is_stop_requested = options.is_stop_requested,
                              .on_progress = options.on_progress,
-                             .directory = options.directory},
+                             .directory = options.directory,
+                             .scratch_directory = options.scratch_directory},
                             convert_input);
   } catch (const Error& error) {
     if (communicator.size() == 1 && own_error) std::rethrow_exception(own_error);
