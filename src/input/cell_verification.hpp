@@ -12,7 +12,7 @@ namespace rankscan::input {
 
 using DamagedPieces = std::map<std::uint64_t, PartitionSet>;  // By the offset of their fragment.
 
-// Reads all fragments that the index of `stem` lists. What the device cannot read is damaged.
+// Reads all fragments that the index of `stem` lists from the device. What that cannot read is damaged.
 [[nodiscard]] DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std::string& stem);
 // Returns false if the file was marked already, or if the directory is read-only.
 bool mark_file_as_damaged(const storage::Directory& directory, const std::string& stem);

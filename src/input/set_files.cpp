@@ -57,13 +57,14 @@ bool SetFiles::verify_files(const storage::Directory& directory,
   lock.unlock();
   bool is_intact = true;
   for (const std::string& stem : list_stems(directory.list_files(), selection)) {
-    const auto index = is_selected(stem) ? directory.read_status(stem + std::string(kIndexFileSuffix)) : std::nullopt;
-    if (!index || std::exchange(verified_bytes[stem], index->byte_count) == index->byte_count) continue;
-    // The pieces' checksums show whether a failed write-back has lost anything.
-    const std::string name = stem + std::string(kCellFileSuffix);
-    directory.flush_file(name);
+    const std::string index_name = stem + std::string(kIndexFileSuffix);
+    const auto index = is_selected(stem) ? directory.read_file(index_name) : std::nullopt;
+    if (!index || std::exchange(verified_bytes[stem], index->size()) == index->size()) continue;
+    directory.flush_file(index_name);
+    // The next inspection misses what the device has lost of the index.
+    is_intact = is_intact && directory.read_file(index_name) == index;
     if (find_damaged_pieces(directory, stem).empty()) continue;
-    warn_of_fault(directory.get_path(name) + " is damaged");
+    warn_of_fault(directory.get_path(stem + std::string(kCellFileSuffix)) + " is damaged");
     mark_file_as_damaged(directory, stem);
     is_intact = false;
   }
