@@ -227,7 +227,7 @@ TEST(SubgroupFaults, TwoHostsOfALargerJobGetOneOutcomeAlsoAfterTheJobHasRecovere
 TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {
   const Records records = run_on_ranks("-n 6 --timeout 1600ms " + GetParam(), [](Communicator& communicator) {
     for (int index = 0; index < kRankCount; ++index) {
-      if (communicator.rank() == index) pause_process(milliseconds(1065 + 45 * index));
+      if (communicator.rank() == index) pause_process(milliseconds(700 + 180 * index));
       // The freeze can fall after the first call, so a second one takes the failure.
       const Status first = run_checked_call(communicator, {.seed = 2U * index});
       const Status second = run_checked_call(communicator, {.seed = 2U * index + 1});
