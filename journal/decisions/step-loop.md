@@ -111,5 +111,5 @@ Running a step rank after rank takes about ten calls, and two more for each furt
 that is frequent with `step`: test `is_prediction` before a check such as that of an overdraft.
 
 The loop can discard an exception, but not a crash or an endless computation, so the functions must check
-predicted arguments as they would check input. A lack of memory in `get_parameters` or the operator always fails the loop,
-because the other ranks would not have the same exception.
+predicted arguments as they would check input. A lack of memory in `get_parameters` or the operator cannot be discarded,
+because the other ranks would not have the same exception. The loop [continues in lockstep](../bugs/loop/lack-of-memory-in-a-prediction.md) instead.

@@ -23,7 +23,7 @@ the map of a few large splits overflows long before a book does.
 | Memory ran out | No, whatever the function |
 
 The rule is that **only equal facts select the next call.** A rank that knows something else keeps making the same calls, and
-sets `needs_verdict` in its next batch. A lack of memory in a function of the third row fails the loop at once. If it were
+sets `needs_verdict` in its next batch. A lack of memory in a function of the third row ends the attempt at once. If it were
 discarded, two ranks could predict different parameters, and one would validate a total that contains the other's wrong fold.
 
 ## The mechanism

@@ -23,6 +23,8 @@ Status convert_current_exception(StatusCode default_code) {
     return {is_resource_error ? StatusCode::kResourceExhausted : default_code, error.what()};
   } catch (const std::bad_alloc& error) {
     return {StatusCode::kResourceExhausted, error.what()};
+  } catch (const ResourceError& error) {
+    return {StatusCode::kResourceExhausted, error.what()};
   } catch (const std::exception& error) {
     return {default_code, error.what()};
   } catch (const abi::__forced_unwind&) {
@@ -43,7 +45,7 @@ Status resolve_recovery_request(const Status& failure) {
 
 Status convert_repeatable_exception() {
   Status status = convert_current_exception(StatusCode::kOperatorFailed);
-  if (status.code() == StatusCode::kResourceExhausted) throw;
+  if (status.code() == StatusCode::kResourceExhausted) throw ResourceError(status.message());
   return status;
 }
 

@@ -1,6 +1,8 @@
 // Converts an exception of this rank to a status that can be sent to the others.
 #pragma once
 
+#include <stdexcept>
+
 #include "rankscan/status.hpp"
 
 namespace rankscan::loop {
@@ -12,9 +14,15 @@ Status convert_current_exception(StatusCode default_code);
 // Returns `failure` as a kTimeout if a RecoveryRequest on some rank has caused it, and otherwise unchanged.
 Status resolve_recovery_request(const Status& failure);
 
+// A lack of resources in get_parameters or the operator. The other ranks may not have it, so it cannot be discarded
+// like another exception of a predicted step.
+class ResourceError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Like convert_current_exception, for a function that several ranks evaluate alike, and whose exception they all act on
-// without a message. A lack of resources is particular to this rank, so such an exception is rethrown, and fails the
-// loop at once.
+// without a message. Throws ResourceError for a lack of resources.
 Status convert_repeatable_exception();
 
 // Returns the exception of one of the program's functions, or an ok status.

@@ -14,6 +14,7 @@
 #include "context/supervised_scope.hpp"
 #include "input/host_network.hpp"
 #include "loop/configuration_check.hpp"
+#include "loop/exception_status.hpp"
 #include "loop/lane/batch_pipeline.hpp"
 #include "loop/output/loop_output.hpp"
 #include "loop/recovery/attempts.hpp"
@@ -75,9 +76,10 @@ std::uint64_t allocate_directory_key(Communicator& communicator, const OutputOpt
 class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-             std::span<const std::byte> initial, const StepLoopOptions& options)
+             std::span<const std::byte> initial, StepLoopOptions& options)
       : context_{communicator, program, options,
                  make_block_operator(operation, initial.size(), program, options, communicator.size())},
+        window_(options.window),
         entry_(communicator, describe_entry(operation, initial), initial),
         output_(context_, allocate_directory_key(communicator, options.output)),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
@@ -108,10 +110,12 @@ class LoopRunner {
   }
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   Status explain_verification_error(const VerificationError& error);
+  void agree_on_lockstep();
   JobRequest agree_on_halt_request();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
+  std::uint64_t& window_;  // Of context_.options.
   std::optional<SilentContext> silent_context_;
   std::optional<BatchPipeline> pipeline_;
   LoopEntry entry_;
@@ -120,6 +124,7 @@ class LoopRunner {
   Snapshot result_;
   StepLoopSummary summary_;
   bool has_restored_state_ = false;
+  bool needs_lockstep_ = false;  // A function has lacked resources on this rank, perhaps for predicted arguments.
 };
 
 void LoopRunner::run_attempt() {
@@ -167,6 +172,7 @@ bool LoopRunner::run_and_save_steps() {
   // A request of the job ends the wait for unreachable input, and no step can run then.
   const JobRequest request = options.input ? input::synchronize_data_sets(context_.communicator) : JobRequest::kNone;
   context_.halt_request = std::max(context_.halt_request, request);
+  if (context_.communicator.get_recovery_count() > 0) agree_on_lockstep();
   const bool creates_store = !options.output.directory.empty() && !context_.store;
   Snapshot start = restore_state(output_.open(creates_store ? hash_carry(entry_.get_initial_carry()) : 0));
   context_.progress.step_count = start.step;
@@ -187,6 +193,13 @@ bool LoopRunner::run_and_save_steps() {
       request == JobRequest::kNone && result_.step == options.step_count && output_.commit(result_, repeat_steps);
   if (!is_complete) output_.save(result_);
   return is_complete;
+}
+
+void LoopRunner::agree_on_lockstep() {
+  std::array flags{needs_lockstep_ ? 1 : 0};
+  context_.communicator.all_reduce(flags, flags, make_max_operator<int>()).throw_if_failed();
+  needs_lockstep_ = flags[0] != 0;
+  if (needs_lockstep_) window_ = 1;
 }
 
 JobRequest LoopRunner::agree_on_halt_request() {
@@ -282,6 +295,11 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
     return end;
   } catch (const VerificationError& error) {
     throw Error(explain_verification_error(error));
+  } catch (const ResourceError& error) {
+    if (window_ == 1) throw;
+    // In lockstep, all arguments are true.
+    needs_lockstep_ = true;
+    throw RecoveryRequest(fmt::format("the loop continues with a window of 1 after: {}", error.what()));
   }
 }
 
@@ -310,7 +328,7 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
   const detail::SupervisedScope supervised_scope(communicator);
   std::optional<detail::RelocatableScope> relocatable_scope;
   if (options.input) relocatable_scope.emplace(communicator);
-  const StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());
+  StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());
   std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {

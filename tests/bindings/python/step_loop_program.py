@@ -295,6 +295,10 @@ def check_lack_of_memory_on_one_rank():
             raise MemoryError("a predicted step")
         return int(carry[0])
 
+    def get_table(step, carry):
+        if world.rank == 0 and step == 50:
+            raise MemoryError("a true step")
+
     def add_vectors(lower, upper):
         if world.rank == 0 and lower[0] >= 50:
             raise MemoryError("a large sum")
@@ -304,7 +308,9 @@ def check_lack_of_memory_on_one_rank():
         assert state[0] == step * world.size + world.rank
 
     add = rankscan.Operator("add", add_vectors, 0, exact=True)
-    for get_parameters, operator, text in [(get_total, rankscan.SUM, "a predicted step"), (None, add, "a large sum")]:
+    result = run_loop([0], get_total, lambda *arguments: [1], check_state, operator=rankscan.SUM, window=8)
+    assert result.carry[0] == STEP_COUNT * world.size and world.get_recovery_count() == 1
+    for get_parameters, operator, text in [(get_table, rankscan.SUM, "a true step"), (None, add, "a large sum")]:
         with pytest.raises(rankscan.ResourceExhaustedError, match=f"MemoryError: {text}"):
             run_loop([0], get_parameters, lambda *arguments: [1], check_state, operator=operator, window=8)
         world.recover()
