@@ -185,7 +185,7 @@ class ExportTest(unittest.TestCase):
         integer_formats = {f"{kind}{size}": (size, kind == "i") for kind in "iu" for size in (1, 2, 4, 8)}
         record_type = [[name, "<" + name] for name in integer_formats] + [
             ["", "|V3"], ["wide", "<i16"], ["cents", "<u8"], ["s", [["t", "<M8[ns]"], ["f", "<f4"]], [2]],
-            ["d", "<f8"], ["bytes", "|S50"], ["text", "<U3"], ["flag", "|b1"]]
+            ["d", "<f8"], ["bytes", "|S50"], ["text", "<U3"], ["flag", "|b1"], ["uuid", "|V3"]]
         texts = [text.encode() for text in TEXTS] + [b"bad \xff\xc3"]
         expected, records = {}, bytearray()
 
@@ -220,6 +220,8 @@ class ExportTest(unittest.TestCase):
             value = generator.choice(["", "é😀", "abc"])
             add_value("text", value, value.ljust(3, "\0").encode("utf-32-le"))
             add_value("flag", row % 2, bytes([row % 2]))
+            value = bytes([0, row % 256, 0])
+            add_value("uuid", value.hex(), value)
         self.write_output(records, {"record_type": record_type, "decimals": {"wide": 30, "cents": 2}})
         self.assert_export(expected, ["_step", "_partition", "_index"])
 

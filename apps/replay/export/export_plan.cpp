@@ -2,9 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/field_codec.hpp"
+#include "replay/export/record_fields.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/parquet_helper.hpp"
+#include "replay/output/metadata.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -22,6 +26,12 @@ struct PlanIdFields {
     return std::tie(self.plan.run, self.plan.encoder_version, self.plan.files, self.plan.export_id, self.zeros);
   }
 };
+
+// Release 0.4.0 has omitted these columns, so its files belong to another export.
+std::uint64_t count_byte_columns(const SavedOutput& output) {
+  if (decode_metadata(output.get_metadata())) return 0;
+  return std::ranges::count(parse_record_fields(output.get_metadata()).fields, 'V', &RecordField::kind);
+}
 
 // Reads all output, to cut it between steps and to count the records before each cut.
 std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource& source, std::uint64_t range_bytes) {
@@ -53,7 +63,7 @@ std::string get_encoder_version(ExportFormat format) {
 std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& content,
                                 const std::vector<ExportFile>& files) {
   return hash_object(std::array{output.get_run_id(), output.get_digest(), hash_bytes(output.get_carry()),
-                                hash_bytes(encode_fields(content)),
+                                hash_bytes(encode_fields(content)) + count_byte_columns(output),
                                 content.is_local ? hash_bytes(encode_fields(files)) : 0});
 }
 

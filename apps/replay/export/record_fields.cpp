@@ -77,11 +77,12 @@ class FieldParser {
     } else if (entry[1].is_array()) {
       add_structure(entry[1], name + '_', key + '_', depth);
     } else {
-      add_scalar(entry[1].is_string() ? entry[1].get<std::string>() : "", name, key);
+      add_scalar(entry[1].is_string() ? entry[1].get<std::string>() : "", name, key,
+                 !entry[0].get_ref<const std::string&>().empty());
     }
   }
 
-  void add_scalar(std::string_view format, const std::string& name, const std::string& key) {
+  void add_scalar(std::string_view format, const std::string& name, const std::string& key, bool is_named) {
     const auto [kind, byte_count] = parse_format(format);
     if (byte_count == 0) {
       throw_invalid_field(name, fmt::format("has the type {}; expected one of <i1 to <i16, <u1 to <u8, <f4, <f8, |b1, "
@@ -90,7 +91,7 @@ class FieldParser {
     }
     const std::size_t offset = std::exchange(result_.record_bytes, result_.record_bytes + byte_count);
     if (result_.record_bytes > kMaxUserRecordBytes) throw_invalid_field(name, "ends after the limit of 1 MiB");
-    if (kind == 'V') return;
+    if (kind == 'V' && !is_named) return;  // Padding.
     if (result_.fields.size() == kMaxRecordFieldCount) {
       throw_invalid_field(name, fmt::format("exceeds the limit of {} columns", kMaxRecordFieldCount));
     }
@@ -102,7 +103,7 @@ class FieldParser {
 
   Column make_column(char kind, std::size_t byte_count, const std::string& name, const std::string& key) {
     const auto bit_count = static_cast<int>(8 * byte_count);
-    if (kind == 'S' || kind == 'U') return {name, ColumnType::kText};
+    if (kind == 'S' || kind == 'U' || kind == 'V') return {name, ColumnType::kText};
     if (kind == 'M') return {.name = name, .type = ColumnType::kTimestamp, .is_nullable = true};
     if (kind == 'f') return {name, ColumnType::kFloat, bit_count};
     const Json decimal_count = decimals_.contains(key) ? decimals_[key] : Json();

@@ -11,7 +11,7 @@ inline constexpr std::size_t kMaxUserRecordBytes = std::size_t{1} << 20U;
 // A scalar, or one element of an array.
 struct RecordField {
   Column column;
-  char kind = 'i';  // NumPy's: one of "biufSUM".
+  char kind = 'i';  // NumPy's: one of "biufSUVM".
   std::size_t offset = 0;
   std::size_t byte_count = 0;
 };

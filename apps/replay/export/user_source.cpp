@@ -1,4 +1,5 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -128,6 +129,7 @@ class UserSource final : public RecordSource {
       const Bytes bytes(get_record(row) + field.offset, field.byte_count);
       std::string_view text(view_values<char>(bytes).data(), bytes.size());
       if (field.kind == 'U') text = converted = convert_utf32(bytes);
+      if (field.kind == 'V') text = converted = fmt::format("{:02x}", fmt::join(view_values<unsigned char>(bytes), ""));
       add_text_value(text.substr(0, text.find_last_not_of('\0') + 1), column);
     }
   }
