@@ -60,9 +60,9 @@ struct ConnectOptions {
   std::optional<std::chrono::nanoseconds> timeout{};
   std::optional<Agreement> agreement{};
   std::optional<Bootstrap> bootstrap{};
-  // Called on the waiting thread about every `idle_interval` while a call, connect() or recover() waits. Returning
-  // false interrupts the wait: a call then fails on all ranks with kInterrupted. An exception does the same, and
-  // is rethrown to the caller once the wait has ended.
+  // Called on the waiting thread about every `idle_interval` while a call, connect() or recover() waits, and in
+  // each round of a stage. Returning false interrupts the wait: a call or a stage then fails on all ranks with
+  // kInterrupted. An exception does the same to a call, and is rethrown to the caller once the wait has ended.
   std::function<bool()> on_idle{};
   std::chrono::nanoseconds idle_interval = std::chrono::milliseconds(20);
   // A default, like `agreement`.

@@ -63,6 +63,8 @@ class Lane {
   [[nodiscard]] HostDescription describe_host() const;
   // True once the agent has begun to end the epoch, so that the next call will fail. It only reads shared memory.
   [[nodiscard]] bool is_epoch_ending() const;
+  // For a wait outside any call. Returns the result of ConnectOptions::on_idle, or true without one.
+  [[nodiscard]] bool run_idle_callback() const;
   // False if the communicator's last call has failed or is incomplete.
   [[nodiscard]] bool has_last_call_succeeded() const;
   // Changes when a call of this process fails on any communicator. That communicator's recovery reverts the change.

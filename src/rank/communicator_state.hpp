@@ -28,6 +28,7 @@ class CommunicatorState {
 
   [[nodiscard]] int get_rank() const { return rank_; }
   [[nodiscard]] int get_rank_count() const { return rank_count_; }
+  [[nodiscard]] const ConnectOptions& get_options() const { return options_; }
   [[nodiscard]] RankEpoch& get_epoch() const { return *epoch_; }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
   [[nodiscard]] detail::LoopState& get_loop_state() { return loop_state_; }

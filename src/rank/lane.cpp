@@ -64,6 +64,11 @@ bool Lane::is_epoch_ending() const {
   return (control.state.load() & protocol::LaneControl::kFrozen) != 0;
 }
 
+bool Lane::run_idle_callback() const {
+  const std::function<bool()>& on_idle = communicator_.state_->get_options().on_idle;
+  return !on_idle || on_idle();
+}
+
 bool Lane::has_last_call_succeeded() const {
   return get_loop_state(communicator_).group_depth == 0 &&
          communicator_.state_->get_epoch().get_engine().has_last_call_succeeded();

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "context/lane.hpp"
 #include "context/loop_state.hpp"
 #include "context/relocatable_scope.hpp"
 #include "context/supervised_scope.hpp"
@@ -55,9 +56,9 @@ class StageRunner {
         description_(description),
         attempt_(attempt),
         network_(input::get_host_network(communicator)),
-        rounds_(
-            communicator, network_->get_client(),
-            {.is_stop_requested = description.is_stop_requested, .on_progress = make_progress_callback(description)}) {}
+        rounds_(communicator, network_->get_client(),
+                {.is_stop_requested = [this] { return is_stop_requested(); },
+                 .on_progress = make_progress_callback(description)}) {}
 
   std::vector<std::byte> run_with_recovery() {
     loop::LoopEntry entry(communicator_, describe_configuration(description_), {});
@@ -87,6 +88,12 @@ class StageRunner {
   }
 
  private:
+  // A leader waits between the rounds, and enters each one last, so its calls may never become idle.
+  [[nodiscard]] bool is_stop_requested() const {
+    return (description_.is_stop_requested && description_.is_stop_requested()) ||
+           !detail::Lane(communicator_).run_idle_callback();
+  }
+
   // Returns false if the ranks must recover for a drain.
   bool try_attempt() {
     const ScopedLoopSignal signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kRecoverable);
