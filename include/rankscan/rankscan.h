@@ -117,7 +117,7 @@ typedef struct rankscan_connect_options {
   size_t struct_size; /* sizeof(rankscan_connect_options) */
   int64_t timeout_ns; /* INT64_MAX for no timeout. */
   int32_t agreement;
-  int (*on_idle)(void* context); /* Called every 20 ms of a wait. Returning 0 interrupts the wait. */
+  int (*on_idle)(void* context); /* Called every 20 ms of a wait, and during a stage. Returning 0 interrupts it. */
   void* idle_context;
 } rankscan_connect_options;
 
@@ -295,7 +295,9 @@ typedef struct rankscan_data_set_options {
   size_t task_count;
   void* context;
   /* Both run on threads of the library, in one process of each host. write_task runs concurrently for different tasks,
-   * and must append the same bytes whenever it is repeated. It returns NULL or an error message. */
+   * and must append the same bytes whenever it is repeated. It returns NULL or an error message. If errno then has
+   * a disk's error, such as EIO or ENOSPC, other hosts take over the work. To recover from a transient failure of
+   * rankscan_read_cell, return the pointer that rankscan_get_error_message gives. */
   const char* (*write_task)(void* context, size_t task_index, rankscan_data_set_writer* writer);
   int (*is_task_available)(void* context, size_t task_index); /* Without it, any host can run any task. */
 } rankscan_data_set_options;

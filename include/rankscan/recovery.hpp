@@ -22,6 +22,9 @@ namespace rankscan {
 class RANKSCAN_EXPORT RecoveryRequest : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+
+  // The transient failure that a binding reports for it.
+  [[nodiscard]] Status get_status() const { return {StatusCode::kTimeout, FailureCause::kRecoveryRequested, what()}; }
 };
 
 // Calls `attempt`, and after a transient failure `on_failure`, recover() and `attempt` again. `attempt` reports a

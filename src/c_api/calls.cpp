@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "c_api/handles.hpp"
+#include "c_api/structures.hpp"
 
 namespace rankscan::c_api {
 namespace {
@@ -12,29 +13,30 @@ static_assert(RANKSCAN_ALL_GATHER == static_cast<int>(Collective::kAllGather));
 static_assert(RANKSCAN_ALL_TO_ALL == static_cast<int>(Collective::kAllToAll));
 static_assert(RANKSCAN_COMMIT_DEFERRED == static_cast<int>(Commit::kDeferred));
 
-const char* find_argument_error(const rankscan_call* call) {
-  if (call == nullptr) return "call is NULL";
-  if (call->struct_size != sizeof(*call)) return "call->struct_size differs from sizeof(rankscan_call)";
-  if (call->collective < 0 || call->collective > RANKSCAN_BARRIER) return "call->collective is not a collective";
-  if (call->commit < 0 || call->commit > RANKSCAN_COMMIT_DEFERRED) return "call->commit is not a commit mode";
-  if (call->collective < RANKSCAN_BROADCAST && call->operation == nullptr) return "operation is NULL";
+const char* find_argument_error(const rankscan_call& call) {
+  if (call.collective < 0 || call.collective > RANKSCAN_BARRIER) return "call->collective is not a collective";
+  if (call.commit < 0 || call.commit > RANKSCAN_COMMIT_DEFERRED) return "call->commit is not a commit mode";
+  if (call.collective < RANKSCAN_BROADCAST && call.operation == nullptr) return "operation is NULL";
   return nullptr;
 }
 
 // An invalid call still takes part, so that it fails on all ranks and none waits for its timeout.
-Call convert_call(const rankscan_call* call) {
+Call convert_call(const rankscan_call* source) {
+  if (source == nullptr) return {.argument_error = "call is NULL"};
+  if (!has_valid_size(*source)) return {.argument_error = "call->struct_size differs from sizeof(rankscan_call)"};
+  const rankscan_call call = extend_structure(*source);
   if (const char* error = find_argument_error(call)) return {.argument_error = error};
-  const auto commit = static_cast<Commit>(call->commit);
-  if (call->collective == RANKSCAN_BARRIER) return {.commit = commit};
-  return {.collective = static_cast<Collective>(call->collective),
+  const auto commit = static_cast<Commit>(call.commit);
+  if (call.collective == RANKSCAN_BARRIER) return {.commit = commit};
+  return {.collective = static_cast<Collective>(call.collective),
           .commit = commit,
-          .root = call->root,
-          .count = call->count,
-          .input = call->input,
-          .prefix = call->prefix,
-          .total = call->total,
-          .initial = call->initial,
-          .operation = call->collective == RANKSCAN_BROADCAST ? OperatorView{} : call->operation->view};
+          .root = call.root,
+          .count = call.count,
+          .input = call.input,
+          .prefix = call.prefix,
+          .total = call.total,
+          .initial = call.initial,
+          .operation = call.collective == RANKSCAN_BROADCAST ? OperatorView{} : call.operation->view};
 }
 
 rankscan_code run_blocking_call(rankscan_communicator* communicator, std::int32_t collective, const void* input,
@@ -51,24 +53,25 @@ rankscan_code run_blocking_call(rankscan_communicator* communicator, std::int32_
   return rankscan_run(communicator, &call);
 }
 
-Call convert_exchange(const rankscan_exchange* exchange, int rank_count) {
-  if (exchange == nullptr) return {.argument_error = "exchange is NULL"};
-  if (exchange->struct_size != sizeof(*exchange))
+Call convert_exchange(const rankscan_exchange* source, int rank_count) {
+  if (source == nullptr) return {.argument_error = "exchange is NULL"};
+  if (!has_valid_size(*source))
     return {.argument_error = "exchange->struct_size differs from sizeof(rankscan_exchange)"};
-  if (exchange->collective < RANKSCAN_ALL_GATHER || exchange->collective > RANKSCAN_ALL_TO_ALL)
+  const rankscan_exchange exchange = extend_structure(*source);
+  if (exchange.collective < RANKSCAN_ALL_GATHER || exchange.collective > RANKSCAN_ALL_TO_ALL)
     return {.argument_error = "exchange->collective is not an exchange"};
   const auto make_span = [&](const std::uint64_t* counts) {
     return std::span(counts, counts == nullptr ? 0 : rank_count);
   };
-  return {.collective = static_cast<Collective>(exchange->collective),
-          .root = exchange->root,
-          .count = exchange->input_count,
-          .input = exchange->input,
-          .total = exchange->output,
-          .operation = {.element_bytes = exchange->element_bytes},
-          .output_count = exchange->output_count,
-          .send_counts = make_span(exchange->send_counts),
-          .receive_counts = make_span(exchange->receive_counts)};
+  return {.collective = static_cast<Collective>(exchange.collective),
+          .root = exchange.root,
+          .count = exchange.input_count,
+          .input = exchange.input,
+          .total = exchange.output,
+          .operation = {.element_bytes = exchange.element_bytes},
+          .output_count = exchange.output_count,
+          .send_counts = make_span(exchange.send_counts),
+          .receive_counts = make_span(exchange.receive_counts)};
 }
 
 // `exchange` lacks its size and its counts.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "c_api/handles.hpp"
+#include "c_api/structures.hpp"
 #include "rankscan/recovery.hpp"
 
 namespace rankscan::c_api {
@@ -29,7 +30,6 @@ std::optional<Agreement> convert_agreement(std::int32_t agreement) {
 }
 
 ConnectOptions convert_options(const rankscan_connect_options& options) {
-  check_struct_size(options.struct_size, sizeof(options), "options");
   if (options.timeout_ns < 0) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("options->timeout_ns is negative: {}", options.timeout_ns));
   }
@@ -48,8 +48,8 @@ using namespace rankscan::c_api;
 rankscan_code rankscan_connect(const rankscan_connect_options* options, rankscan_communicator** communicator) {
   return invoke_guarded([&] {
     dereference_argument(communicator, "communicator") = nullptr;
-    *communicator = new rankscan_communicator{
-        Communicator::connect(options == nullptr ? ConnectOptions{} : convert_options(*options))};
+    *communicator = new rankscan_communicator{Communicator::connect(
+        options == nullptr ? ConnectOptions{} : convert_options(read_structure(options, "options")))};
     return Status();
   });
 }
@@ -138,21 +138,20 @@ rankscan_code rankscan_report_progress(rankscan_communicator* communicator, uint
 
 rankscan_code rankscan_get_statistics(const rankscan_communicator* communicator, rankscan_statistics* statistics) {
   return invoke_guarded([&] {
-    check_struct_size(dereference_argument(statistics, "statistics").struct_size, sizeof(*statistics), "statistics");
-    const Statistics source = dereference_argument(communicator, "communicator").communicator.get_statistics();
-    *statistics = {.struct_size = sizeof(*statistics),
-                   .calls = source.calls,
-                   .rounds = source.rounds,
-                   .applications = source.applications,
-                   .bytes = source.bytes,
-                   .messages = source.messages,
-                   .retransmission_requests = source.retransmission_requests,
-                   .barriers = source.barriers,
-                   .max_rounds = source.max_rounds,
-                   .max_hops = source.max_hops,
-                   .max_ports = source.max_ports,
-                   .max_applications = source.max_applications,
-                   .max_shared_memory_steps = source.max_shared_memory_steps};
+    const Statistics source = dereference_handle(communicator, "communicator").communicator.get_statistics();
+    write_structure(statistics, "statistics",
+                    {.calls = source.calls,
+                     .rounds = source.rounds,
+                     .applications = source.applications,
+                     .bytes = source.bytes,
+                     .messages = source.messages,
+                     .retransmission_requests = source.retransmission_requests,
+                     .barriers = source.barriers,
+                     .max_rounds = source.max_rounds,
+                     .max_hops = source.max_hops,
+                     .max_ports = source.max_ports,
+                     .max_applications = source.max_applications,
+                     .max_shared_memory_steps = source.max_shared_memory_steps});
     return Status();
   });
 }

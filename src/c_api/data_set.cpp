@@ -1,9 +1,12 @@
+#include <cerrno>
 #include <exception>
 #include <optional>
+#include <system_error>
 #include <vector>
 
 #include "c_api/arguments.hpp"
 #include "c_api/handles.hpp"
+#include "c_api/structures.hpp"
 
 struct rankscan_data_set_writer {
   rankscan::DataSetWriter& writer;
@@ -19,9 +22,13 @@ struct rankscan_data_set_reader {
 namespace rankscan::c_api {
 namespace {
 
+constexpr std::chrono::milliseconds kStopPollInterval{20};
+
+// Of the latest task of this thread. The program may have created its reader outside that task.
+thread_local std::stop_token task_stop_token;
+
 // The result refers to `options`.
 DataSetOptions convert_data_set_options(const rankscan_data_set_options& options) {
-  check_struct_size(options.struct_size, sizeof(options), "options");
   require_pointer(options.directory != nullptr, "options->directory");
   require_pointer(options.write_task != nullptr, "options->write_task");
   DataSetOptions result;
@@ -44,6 +51,29 @@ DataSetOptions convert_data_set_options(const rankscan_data_set_options& options
   return result;
 }
 
+// A std::system_error with the task's own message.
+class TaskError final : public std::system_error {
+ public:
+  TaskError(int error_number, const char* message)
+      : std::system_error(error_number, std::generic_category()), message_(message) {}
+  [[nodiscard]] const char* what() const noexcept override { return message_.what(); }
+
+ private:
+  std::runtime_error message_;  // Copying it does not throw.
+};
+
+void run_task(const rankscan_data_set_options& options, DataSetWriter& writer) {
+  rankscan_data_set_writer handle{writer, nullptr};
+  task_stop_token = writer.get_context().stop_token;
+  errno = 0;
+  const char* error_message = options.write_task(options.context, writer.get_context().task_index, &handle);
+  const int error_number = errno;
+  if (handle.append_error) std::rethrow_exception(handle.append_error);
+  if (error_message == nullptr) return;
+  throw_if_transient_failure(error_message);
+  throw TaskError(error_number, error_message);
+}
+
 std::vector<Task> convert_tasks(const rankscan_data_set_options& options) {
   require_pointer(options.task_names != nullptr || options.task_count == 0, "options->task_names");
   std::vector<Task> tasks;
@@ -63,21 +93,18 @@ rankscan_code rankscan_write_data_set(rankscan_communicator* communicator, const
                                       rankscan_data_set** data_set) {
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    rankscan_data_set_options source{};
     DataSetOptions converted_options;
     std::vector<Task> tasks;
     try {
       dereference_argument(data_set, "data_set") = nullptr;
-      converted_options = convert_data_set_options(dereference_argument(options, "options"));
-      tasks = convert_tasks(*options);
+      source = read_structure(options, "options");
+      converted_options = convert_data_set_options(source);
+      tasks = convert_tasks(source);
     } catch (const Error& error) {
       return target.refuse_call(error.status());
     }
-    const auto write_task = [options](DataSetWriter& writer) {
-      rankscan_data_set_writer handle{writer, nullptr};
-      const char* error_message = options->write_task(options->context, writer.get_context().task_index, &handle);
-      if (handle.append_error) std::rethrow_exception(handle.append_error);
-      throw_if_error(error_message);
-    };
+    const auto write_task = [&](DataSetWriter& writer) { run_task(source, writer); };
     *data_set = new rankscan_data_set{write_data_set(target, tasks, write_task, converted_options)};
     return Status();
   });
@@ -108,14 +135,12 @@ rankscan_code rankscan_get_data_set_description(const rankscan_data_set* data_se
                                                 rankscan_data_set_description* description) {
   return invoke_guarded([&] {
     const DataSet& source = dereference_handle(data_set, "data_set").data_set;
-    check_struct_size(dereference_argument(description, "description").struct_size, sizeof(*description),
-                      "description");
-    *description = {.struct_size = sizeof(*description),
-                    .step_count = source.get_step_count(),
-                    .partition_count = source.get_partition_count(),
-                    .byte_count = source.get_byte_count(),
-                    .fingerprint = source.get_fingerprint(),
-                    .metadata = source.get_metadata().c_str()};
+    write_structure(description, "description",
+                    {.step_count = source.get_step_count(),
+                     .partition_count = source.get_partition_count(),
+                     .byte_count = source.get_byte_count(),
+                     .fingerprint = source.get_fingerprint(),
+                     .metadata = source.get_metadata().c_str()});
     return Status();
   });
 }
@@ -137,9 +162,13 @@ rankscan_code rankscan_read_cell(rankscan_data_set_reader* reader, uint64_t step
   return invoke_guarded([&] {
     dereference_argument(bytes, "bytes") = nullptr;
     dereference_argument(byte_count, "byte_count") = 0;
-    const std::span<const std::byte> cell = dereference_handle(reader, "reader").reader.read(step, partition);
-    *bytes = cell.data();
-    *byte_count = cell.size();
+    DataSetReader& source = dereference_handle(reader, "reader").reader;
+    std::optional<std::span<const std::byte>> cell;
+    while (!(cell = source.try_read(step, partition, kStopPollInterval))) {
+      if (task_stop_token.stop_requested()) return Status(StatusCode::kInterrupted, "a read of a data set was stopped");
+    }
+    *bytes = cell->data();
+    *byte_count = cell->size();
     return Status();
   });
 }

@@ -47,7 +47,9 @@ namespace rankscan::c_api {
 // Returns the code of `status`, and keeps a failure as the calling thread's latest.
 rankscan_code record_status(const Status& status) noexcept;
 
-const Status& get_latest_failure() noexcept;
+// If a callback's `error_message` is the pointer of rankscan_get_error_message, and that failure is transient, throws
+// it in its original form. Only then does the enclosing loop or stage recover.
+void throw_if_transient_failure(const char* error_message);
 
 // Records the exception that is being handled.
 rankscan_code record_current_exception() noexcept;
@@ -82,9 +84,5 @@ Handle& dereference_handle(Handle* handle, const char* parameter_name) {
   }
   return dereference_argument(handle, parameter_name);
 }
-
-// Throws unless `struct_size` is that of this library's header. A later version that appends a field must also
-// accept the earlier sizes, and read the missing fields as zero.
-void check_struct_size(std::size_t struct_size, std::size_t expected_size, const char* parameter_name);
 
 }  // namespace rankscan::c_api

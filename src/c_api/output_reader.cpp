@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "c_api/handles.hpp"
+#include "c_api/structures.hpp"
 #include "rankscan/output.hpp"
 
 struct rankscan_output_reader {
@@ -48,14 +49,12 @@ rankscan_code rankscan_get_output_description(const rankscan_output_reader* read
                                               rankscan_output_description* description) {
   return invoke_guarded([&] {
     const OutputReader& source = dereference_argument(reader, "reader").reader;
-    check_struct_size(dereference_argument(description, "description").struct_size, sizeof(*description),
-                      "description");
-    *description = {.struct_size = sizeof(*description),
-                    .step_count = source.get_step_count(),
-                    .saved_step_count = source.get_saved_step_count(),
-                    .identity = reader->identity.data(),
-                    .identity_count = reader->identity.size(),
-                    .metadata = source.get_metadata().c_str()};
+    write_structure(description, "description",
+                    {.step_count = source.get_step_count(),
+                     .saved_step_count = source.get_saved_step_count(),
+                     .identity = reader->identity.data(),
+                     .identity_count = reader->identity.size(),
+                     .metadata = source.get_metadata().c_str()});
     return Status();
   });
 }

@@ -1,10 +1,9 @@
-#include <fmt/format.h>
-
 #include <array>
 #include <exception>
 #include <new>
 
 #include "c_api/handles.hpp"
+#include "rankscan/recovery.hpp"
 
 namespace rankscan::c_api {
 namespace {
@@ -16,6 +15,7 @@ static_assert(RANKSCAN_UNAVAILABLE == static_cast<int>(StatusCode::kUnavailable)
 // The exit handlers run after the main thread's destructors, so the status is cleared then, but never destroyed.
 alignas(Status) thread_local std::array<std::byte, sizeof(Status)> failure_storage;
 thread_local Status& latest_failure = *new (failure_storage.data()) Status;
+thread_local bool is_recovery_request = false;  // latest_failure stands for this rank's RecoveryRequest.
 struct FailureReleaser {
   ~FailureReleaser() { latest_failure = {}; }
 };
@@ -24,34 +24,35 @@ thread_local const FailureReleaser failure_releaser;
 // Built in advance, because reporting a failed allocation must not allocate.
 const Status& kOutOfMemory = *new Status(StatusCode::kResourceExhausted, "memory allocation failed");
 
-Status convert_current_exception() {
-  try {
-    throw;
-  } catch (const Error& error) {
-    return error.status();
-  } catch (const std::bad_alloc&) {
-    return kOutOfMemory;
-  } catch (const std::exception& error) {
-    return {StatusCode::kUnavailable, error.what()};
-  }
-}
-
 }  // namespace
 
 rankscan_code record_status(const Status& status) noexcept {
   if (status.ok()) return RANKSCAN_OK;
   latest_failure = status;
+  is_recovery_request = false;
   return static_cast<rankscan_code>(status.code());
 }
 
-const Status& get_latest_failure() noexcept { return latest_failure; }
+rankscan_code record_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const Error& error) {
+    return record_status(error.status());
+  } catch (const RecoveryRequest& request) {
+    const rankscan_code code = record_status(request.get_status());
+    is_recovery_request = true;
+    return code;
+  } catch (const std::bad_alloc&) {
+    return record_status(kOutOfMemory);
+  } catch (const std::exception& error) {
+    return record_status({StatusCode::kUnavailable, error.what()});
+  }
+}
 
-rankscan_code record_current_exception() noexcept { return record_status(convert_current_exception()); }
-
-void check_struct_size(std::size_t struct_size, std::size_t expected_size, const char* parameter_name) {
-  if (struct_size == expected_size) return;
-  throw Error(StatusCode::kInvalidArgument,
-              fmt::format("{}->struct_size is {}, expected {}", parameter_name, struct_size, expected_size));
+void throw_if_transient_failure(const char* error_message) {
+  if (!latest_failure.is_transient() || error_message != latest_failure.message().c_str()) return;
+  if (is_recovery_request) throw RecoveryRequest(error_message);
+  throw Error(latest_failure);
 }
 
 }  // namespace rankscan::c_api

@@ -7,6 +7,7 @@
 
 #include "c_api/arguments.hpp"
 #include "c_api/handles.hpp"
+#include "c_api/structures.hpp"
 #include "rankscan/sparse_view.hpp"
 
 struct rankscan_step_output {
@@ -26,10 +27,8 @@ std::unique_ptr<CacheLine[]> allocate_aligned(std::size_t byte_count) {
   return std::make_unique<CacheLine[]>(byte_count / sizeof(CacheLine) + 1);
 }
 
-// The loop recovers from the transient failure of a callback's collective call only if it gets that call's status.
 void throw_if_collective_error(const char* error_message) {
-  const Status& failure = get_latest_failure();
-  if (failure.is_transient() && error_message == failure.message().c_str()) throw Error(failure);
+  throw_if_transient_failure(error_message);
   throw_if_error(error_message);
 }
 
@@ -159,7 +158,6 @@ class SparseProgram final : public CallbackProgram<SparseStepProgram> {
 };
 
 OutputOptions convert_output_options(const rankscan_output_options& options) {
-  check_struct_size(options.struct_size, sizeof(options), "loop->output");
   OutputOptions result{.directory = options.directory == nullptr ? "" : options.directory,
                        .resume = options.resume != 0,
                        .allows_other_rank_count = options.allows_other_rank_count != 0,
@@ -204,7 +202,7 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
                           .is_in_place = loop.is_in_place != 0 || loop.fold_sparse != nullptr};
   options.has_uniform_parameters = loop.has_uniform_parameters != 0 || loop.get_parameters == nullptr;
   if (loop.input != nullptr) options.input = dereference_handle(loop.input, "loop->input").data_set;
-  if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
+  if (loop.output != nullptr) options.output = convert_output_options(read_structure(loop.output, "loop->output"));
   if (loop.are_close != nullptr) options.find_distant_element = std::bind_front(&find_distant_element, std::cref(loop));
   if (loop.is_stop_requested != nullptr) {
     options.is_stop_requested = [&loop] { return loop.is_stop_requested(loop.context) != 0; };
@@ -245,19 +243,17 @@ void check_loop_functions(const rankscan_step_loop& loop) {
   }
 }
 
-void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std::size_t count,
+void check_loop_arguments(const rankscan_step_loop& loop, const void* carry, std::size_t count,
                           const rankscan_step_loop_summary* summary) {
-  require_pointer(loop != nullptr, "loop");
-  check_struct_size(loop->struct_size, sizeof(*loop), "loop");
-  if (summary != nullptr) check_struct_size(summary->struct_size, sizeof(*summary), "summary");
-  require_pointer(loop->operation != nullptr, "loop->operation");
-  require_pointer(loop->get_parameters != nullptr || loop->parameter_bytes == 0, "loop->get_parameters");
-  check_loop_functions(*loop);
+  if (summary != nullptr) check_structure(summary, "summary");
+  require_pointer(loop.operation != nullptr, "loop->operation");
+  require_pointer(loop.get_parameters != nullptr || loop.parameter_bytes == 0, "loop->get_parameters");
+  check_loop_functions(loop);
   require_pointer(carry != nullptr, "carry");
-  if (loop->get_parameters != nullptr && loop->parameter_bytes == 0) {
+  if (loop.get_parameters != nullptr && loop.parameter_bytes == 0) {
     throw Error(StatusCode::kInvalidArgument, "loop->parameter_bytes is 0, but loop->get_parameters is set");
   }
-  if (count > SIZE_MAX / loop->operation->view.element_bytes) {
+  if (count > SIZE_MAX / loop.operation->view.element_bytes) {
     throw Error(StatusCode::kInvalidArgument, fmt::format("count is {}, so the carry's size overflows", count));
   }
 }
@@ -272,21 +268,23 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
                                      size_t count, rankscan_step_loop_summary* summary) {
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    rankscan_step_loop source{};
     StepLoopOptions options;
     try {
-      check_loop_arguments(loop, carry, count, summary);
-      options = convert_loop_options(*loop);
+      source = read_structure(loop, "loop");
+      check_loop_arguments(source, carry, count, summary);
+      options = convert_loop_options(source);
     } catch (const Error& error) {
       return target.refuse_call(error.status());
     }
-    DenseProgram dense_program(*loop);
-    SparseProgram sparse_program(*loop);
-    const bool is_dense = loop->fold != nullptr || loop->step != nullptr;
+    DenseProgram dense_program(source);
+    SparseProgram sparse_program(source);
+    const bool is_dense = source.fold != nullptr || source.step != nullptr;
     StepProgram& program = is_dense ? static_cast<StepProgram&>(dense_program) : sparse_program;
-    const OperatorView& operation = loop->operation->view;
+    const OperatorView& operation = source.operation->view;
     const std::span carry_bytes(static_cast<std::byte*>(carry), count * operation.element_bytes);
     const StepLoopSummary result = run_step_loop(target, operation, program, carry_bytes, options);
-    if (summary != nullptr) *summary = convert_summary(result);
+    if (summary != nullptr) write_structure(summary, "summary", convert_summary(result));
     return Status();
   });
 }

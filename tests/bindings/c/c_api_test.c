@@ -224,6 +224,8 @@ static void test_forked_child_cannot_use_but_may_destroy_inherited_handles(void)
   if (child == 0) {
     check_failure(rankscan_barrier(world), RANKSCAN_INVALID_ARGUMENT, "inherited through fork");
     check_failure(rankscan_wait(request), RANKSCAN_INVALID_ARGUMENT, "inherited through fork");
+    rankscan_statistics statistics = {.struct_size = sizeof(statistics)};
+    check_failure(rankscan_get_statistics(world, &statistics), RANKSCAN_INVALID_ARGUMENT, "inherited through fork");
     rankscan_destroy_request(request);
     rankscan_close(world);
     _Exit(EXIT_SUCCESS);

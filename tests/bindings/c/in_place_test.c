@@ -207,6 +207,8 @@ static void test_a_structure_of_another_size_is_refused(void) {
   rankscan_step_loop loop = make_loop(1);
   loop.struct_size -= sizeof(uint64_t);
   check_failure(&loop, "loop->struct_size");
+  loop.struct_size = 168; /* That of release 0.3, whose fields have other offsets. */
+  check_failure(&loop, "recompile a program");
   loop.struct_size = sizeof(loop) + sizeof(uint64_t);
   check_failure(&loop, "loop->struct_size");
 
