@@ -5,9 +5,10 @@ import dataclasses
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
-from ._parameters import are_equal, is_compared_by_identity, match_objects
+from ._parameters import are_equal, get_stride_signs, is_compared_by_identity, match_objects
 
 _ObjectsByCopyId = dict[int, Any]
 _Pairs = list[tuple[Any, Any]]
@@ -94,14 +95,28 @@ def _may_have_identity_objects(shared_object: Any) -> bool:
     return isinstance(shared_object, (tuple, list, dict)) or dataclasses.is_dataclass(type(shared_object))
 
 
-def copy_parameters(original: Any) -> Any:
-    """Returns a deep copy of `original`, or an IdentityCopy whose find_constants must be called next."""
+def _copy_with_memory_order(original: Any) -> tuple[Any, dict[int, Any]]:
+    """Returns a deep copy and its memo, which lists the copied objects under its own id."""
     memo: dict[int, Any] = {}
     value = copy.deepcopy(original, memo)
+    # deepcopy keeps the order of an array's axes, but not the signs of its strides.
+    arrays = [item for item in memo.get(id(memo), ()) if isinstance(item, np.ndarray) and get_stride_signs(item)]
+    if arrays:
+        memo = {}
+        for array in arrays:
+            index = tuple(slice(None, None, sign) if sign else slice(1) for sign in get_stride_signs(array) or ())
+            copied = copy.deepcopy(array[index], memo)[index]
+            memo[id(array)] = copied if copied.shape == array.shape else np.broadcast_to(copied, array.shape)
+        value = copy.deepcopy(original, memo)
+    return value, memo
+
+
+def copy_parameters(original: Any) -> Any:
+    """Returns a deep copy of `original`, or an IdentityCopy whose find_constants must be called next."""
+    value, memo = _copy_with_memory_order(original)
     match = match_objects(value, original)
     if match is None:
         raise ValueError(f"the result {original!r} differs from its own copy; use a dataclass, or define __eq__")
-    # deepcopy lists the objects that it has copied under the id of the memo.
     uncompared_ids = {id(item) for item in memo.get(id(memo), ()) if is_compared_by_identity(item)}
     uncompared_ids.difference_update(id(item) for _, item in match.identity_pairs)
     if match.identity_pairs or uncompared_ids or any(map(_may_have_identity_objects, match.shared_objects)):

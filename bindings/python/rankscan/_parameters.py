@@ -22,6 +22,30 @@ _LIBRARY_MODULES = ("builtins", "decimal", "numpy")
 _MISSING = object()
 
 
+def get_stride_signs(array: NDArray[Any]) -> list[int] | None:
+    """Returns None unless an axis is reversed or broadcast, and for a subclass, whose copy could not keep that."""
+    if type(array) is not np.ndarray or array.flags.forc:
+        return None
+    signs = [(stride > 0) - (stride < 0) if length > 1 else 1 for stride, length in zip(array.strides, array.shape)]
+    return signs if min(signs) < 1 else None
+
+
+def _describe_memory_order(array: NDArray[Any]) -> tuple[Any, ...] | None:
+    """The order in which numpy.nditer visits the items, and a sum adds them. None is the C order."""
+    if array.flags.c_contiguous:
+        return None
+    axes = [axis for axis, length in enumerate(array.shape) if length > 1]
+    sorted_axes = sorted(axes, key=lambda axis: -abs(array.strides[axis]))
+    signs = get_stride_signs(array)
+    return (sorted_axes, signs) if sorted_axes != axes or signs else None
+
+
+def _list_metadata(dtype: "np.dtype[Any]") -> list[Any]:
+    """The equality of dtypes ignores their metadata."""
+    parts = [dtype.base] if dtype.subdtype is not None else [dtype[name] for name in dtype.names or ()]
+    return [dict(dtype.metadata or {}), *map(_list_metadata, parts)]
+
+
 def _are_arrays_equal(first: NDArray[Any], second: NDArray[Any]) -> bool:
     """Both have one shape, and one dtype without objects."""
     if first.dtype.names is not None:
@@ -74,6 +98,12 @@ def _get_copied_state(value: Any) -> Any:
     return None if isinstance(parts, str) else [list(part) if isinstance(part, Iterator) else part for part in parts]
 
 
+def _get_bindings(function: types.FunctionType) -> list[Any]:
+    """Returns all that tells two functions with one code object apart."""
+    cells = [_read_attribute(cell, "cell_contents") for cell in function.__closure__ or ()]
+    return [id(function.__globals__), function.__defaults__, function.__kwdefaults__, vars(function), cells]
+
+
 def _read_attribute(value: Any, name: str) -> Any:
     try:
         return getattr(value, name)
@@ -118,6 +148,8 @@ class _Comparison:
         if not info.has_contents and info.field_names is None:
             if not self._is_in_derived_attribute or isinstance(first, bytes):
                 return bool(first == second)
+            if isinstance(first, types.FunctionType):  # Each evaluation of a cached property makes a new closure.
+                return first.__code__ is second.__code__ and self.are_equal(_get_bindings(first), _get_bindings(second))
             try:
                 if first == second:
                     return True
@@ -162,6 +194,11 @@ class _Comparison:
             return self.are_equal(list(first.items()), list(second.items()))
         if first.dtype != second.dtype or first.shape != second.shape:
             return False
+        if _describe_memory_order(first) != _describe_memory_order(second):
+            return False
+        if first.dtype is not second.dtype:
+            if not self._are_derived_values_equal(_list_metadata(first.dtype), _list_metadata(second.dtype)):
+                return False
         if isinstance(first, np.ma.MaskedArray) and not self.are_equal(first.filled(), second.filled()):
             return False
         if first.dtype.hasobject or isinstance(first, np.ma.MaskedArray):
@@ -172,8 +209,9 @@ class _Comparison:
 def are_equal(first: Any, second: Any, ignores_derived_attributes: bool = False) -> bool:
     """Unlike ==, this accepts arrays at any depth, tells 1 from 1.0 and 0.0 from -0.0, and equates two NaNs.
 
-    It ignores the padding of arrays, and compares the exponents of decimals. For a dataclass, or a subclass of a type
-    that it compares by content, all attributes must be equal too, and a hand-written __eq__ must agree.
+    It ignores the padding of arrays. It compares their memory order, the metadata of dtypes and the exponents of
+    decimals. For a dataclass, or a subclass of a type that it compares by content, all attributes must be equal too,
+    and a hand-written __eq__ must agree.
     """
     return _Comparison(ignores_derived_attributes=ignores_derived_attributes).are_equal(first, second)
 

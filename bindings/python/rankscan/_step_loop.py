@@ -43,6 +43,27 @@ class StepLoopResult:
     statistics: dict[str, float]
 
 
+def _clear_equal_non_finite_values(first: NDArray[Any], second: NDArray[Any]) -> None:
+    for name in first.dtype.names or ():
+        _clear_equal_non_finite_values(first[name], second[name])
+    if first.dtype.kind == "c":
+        _clear_equal_non_finite_values(first.real, second.real)
+        _clear_equal_non_finite_values(first.imag, second.imag)
+    elif first.dtype.kind == "f":
+        is_equal = np.isnan(first) & np.isnan(second) | np.isinf(first) & (first == second)
+        first[is_equal] = second[is_equal] = 0
+
+
+def compare_states(are_close: Callable[[NDArray[Any], NDArray[Any]], ArrayLike], expected: NDArray[Any],
+                   actual: NDArray[Any]) -> ArrayLike:
+    """Return the flags of are_close. A NaN or infinity that both states have at one index is no difference."""
+    flags = are_close(expected.copy(), actual.copy())
+    if np.asarray(flags, bool).all():
+        return flags
+    _clear_equal_non_finite_values(expected, actual)
+    return are_close(expected, actual)
+
+
 @dataclasses.dataclass(slots=True)
 class StepLoop:
     """The options of a loop. window is the most steps in flight: None adapts it, and 1 is lockstep.
@@ -61,7 +82,7 @@ class StepLoop:
 
     run_steps needs are_close(expected, actual), such as numpy.isclose, if the operator is not exact. It gets the
     combination of a state with its input, and what step has made of that state. The loop fails unless all of its result
-    is true.
+    is true. A NaN or infinity that both have at one index counts as 0.
     """
 
     communicator: Communicator

@@ -48,6 +48,7 @@ DataArgument::DataArgument(const py::object& data) : owner_(data) {
   const py::array array = convert_to_array(data, "data");
   owner_ = array;
   bytes_ = {static_cast<const std::byte*>(array.data()), get_byte_count(array)};
+  if (has_padding(array.dtype())) bytes_ = copy_ = copy_without_padding(array);
   row_count_ = array.ndim() == 0 ? 1 : array.shape(0);
 }
 

@@ -21,10 +21,12 @@ std::string convert_metadata(py::handle metadata);
 // None keeps `duration`.
 void assign_duration(std::chrono::nanoseconds& duration, const py::object& seconds, const char* parameter_name);
 
-// The bytes of a bytes-like object, or of an array in C order.
+// The bytes of a bytes-like object, or of an array in C order with its padding set to zero.
 class DataArgument {
  public:
   explicit DataArgument(const py::object& data);
+  DataArgument(const DataArgument&) = delete;
+  DataArgument& operator=(const DataArgument&) = delete;
 
   [[nodiscard]] std::span<const std::byte> get_bytes() const { return bytes_; }
   // `offsets` are indices of the data's rows, which ascend from 0 to the row count. Returns them in bytes.
@@ -32,6 +34,7 @@ class DataArgument {
 
  private:
   py::object owner_;
+  std::vector<std::byte> copy_;  // Only of an array with padding.
   std::span<const std::byte> bytes_;
   std::size_t row_count_ = 0;
 };

@@ -75,7 +75,8 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank, int rank_count)
       bind_reduction(arguments, rank);
     }
     if (input_ && !is_exchange(arguments.collective)) data_description_ = describe_array(borrow_array(input_));
-    if (arguments.collective == Collective::kBroadcast || !arguments.prefix.is_none() || !arguments.total.is_none())
+    if (!substitute_total_ &&
+        (arguments.collective == Collective::kBroadcast || !arguments.prefix.is_none() || !arguments.total.is_none()))
       output_mask_ = make_output_mask(borrow_array(input_ ? input_ : total_).dtype());
   } catch (const py::error_already_set& error) {  // Such as a MemoryError for an output.
     argument_error_ = record_python_error(error);
@@ -87,7 +88,7 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank, int rank_count)
   call_.output_mask = output_mask_;
   call_.input = get_address(input_);
   call_.prefix = get_address(prefix_);
-  call_.total = get_address(total_);
+  call_.total = get_address(substitute_total_ ? substitute_total_ : total_);
   call_.initial = get_address(initial_);
 }
 
@@ -159,9 +160,12 @@ void ArrayCall::bind_exchange(const CallArguments& arguments, int rank, int rank
   const bool has_input = !is_scatter || rank == arguments.root;
   if (has_input) input_ = convert_source(arguments.input, "input");
   if (is_scatter) total_ = require_writable_array(arguments.total, "out");
-  // A scatter's output may be one row without the first axis, so the ranks compare only its dtype.
-  const RowFormat format(borrow_array(has_input ? input_ : total_));
-  data_description_ = is_scatter ? describe_items(format.get_dtype(), {}) : format.describe_row();
+  RowFormat format(borrow_array(has_input ? input_ : total_));
+  // A scatter's output may be flat, or one row without the first axis. So the ranks compare the rows of their outputs,
+  // and the root compares its output with its input.
+  const RowFormat compared_format = is_scatter ? RowFormat(borrow_array(total_)) : format;
+  data_description_ = compared_format.describe_row();
+  if (compared_format.has_empty_rows()) format.use_one_item_per_row();
   call_.operation.element_bytes = get_item_bytes(format.get_dtype());
 
   py::ssize_t output_row_count = 0;
@@ -188,8 +192,19 @@ void ArrayCall::bind_exchange(const CallArguments& arguments, int rank, int rank
     format.check_output(borrow_array(total_), output_row_count);
   }
   call_.output_count = total_ ? borrow_array(total_).size() : 0;
+  if (compared_format.has_empty_rows())
+    substitute_empty_rows(is_scatter ? count_rows(borrow_array(total_)) : output_row_count);
   call_.send_counts = send_counts_;
   call_.receive_counts = receive_counts_;
+}
+
+void ArrayCall::substitute_empty_rows(py::ssize_t output_row_count) {
+  const py::object make_zeros = py::module_::import("numpy").attr("zeros");
+  call_.operation.element_bytes = 1;
+  call_.count = input_ ? count_rows(borrow_array(input_)) : 0;
+  call_.output_count = total_ ? output_row_count : 0;
+  if (input_) input_ = make_zeros(call_.count, "u1");
+  if (total_) substitute_total_ = make_zeros(call_.output_count, "u1");
 }
 
 py::object ArrayCall::copy_result(const Provisional& value) const {

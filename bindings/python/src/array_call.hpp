@@ -53,6 +53,7 @@ class ArrayCall {
   void bind_reduction(const CallArguments& arguments, int rank);
   void bind_broadcast(py::handle buffer);
   void bind_exchange(const CallArguments& arguments, int rank, int rank_count);
+  void substitute_empty_rows(py::ssize_t output_row_count);
   static py::object combine_outputs(const py::object& prefix, const py::object& total);
 
   Call call_;
@@ -65,6 +66,7 @@ class ArrayCall {
   py::object operation_;
   py::object prefix_;
   py::object total_;
+  py::object substitute_total_;  // It receives one byte for each empty row of total_.
   py::object initial_;
   std::vector<py::array> copied_sources_;
 };

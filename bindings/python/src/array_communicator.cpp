@@ -19,16 +19,6 @@ Status record_outcome(StartedCall& call, const Status& status) {
   return status;
 }
 
-// Sets the padding of records to zero, because the ranks compare all bytes of a mark.
-std::vector<std::byte> copy_state(const py::array& array) {
-  std::vector<std::byte> bytes = make_value_mask(array.dtype(), array.size());
-  const auto* const source = static_cast<const std::byte*>(array.data());
-  for (std::size_t index = 0; index < bytes.size(); ++index) {
-    if (bytes[index] != std::byte{0}) bytes[index] = source[index];
-  }
-  return bytes;
-}
-
 template <typename T>
 class ScopedAssignment {
  public:
@@ -93,12 +83,7 @@ template <typename Function>
 void ArrayCommunicator::run_exclusively(const Function& function) {
   Communicator& communicator = get_communicator();
   const ScopedAssignment scope(is_busy_, true);
-  try {
-    run_without_gil([&] { return function(communicator); });
-  } catch (const Error& error) {
-    latest_failure_ = error.status();
-    throw;
-  }
+  run_without_gil([&] { return function(communicator); });
 }
 
 void ArrayCommunicator::check_copied_sources(ArrayCall& arrays) {
@@ -209,13 +194,7 @@ void ArrayCommunicator::run_stage(const std::function<void(Communicator&)>& func
 
 void ArrayCommunicator::run_loop_callback(const std::function<void()>& callback) {
   const ScopedAssignment scope(is_busy_, false);
-  latest_failure_ = {};
-  try {
-    callback();
-  } catch (const py::error_already_set& error) {
-    if (!latest_failure_.is_transient() || !error.matches(PyExc_Exception)) throw;
-    throw Error(latest_failure_);
-  }
+  run_recoverable_callback(callback);
 }
 
 void ArrayCommunicator::recover() {
@@ -230,7 +209,7 @@ void ArrayCommunicator::recover() {
 void ArrayCommunicator::restore_mark(const py::object& state) {
   py::array array = state.is_none() ? make_array(py::dtype("u1"), std::array<py::ssize_t, 1>{0})
                                     : require_writable_array(state, "state");
-  std::vector<std::byte> bytes = copy_state(array);
+  std::vector<std::byte> bytes = copy_without_padding(array);
   const std::string type = state.is_none() ? "" : describe_array(array);
   run_exclusively([&](Communicator& communicator) {
     restore_mark_bytes(communicator, bytes, type);
@@ -241,7 +220,7 @@ void ArrayCommunicator::restore_mark(const py::object& state) {
 
 void ArrayCommunicator::set_mark(const py::object& state) {
   const py::array array = convert_to_array(state, "state");
-  const std::vector<std::byte> bytes = copy_state(array);
+  const std::vector<std::byte> bytes = copy_without_padding(array);
   const std::string type = describe_array(array);
   set_mark_bytes(get_communicator(), bytes, type);
 }

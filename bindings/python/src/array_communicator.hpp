@@ -55,8 +55,7 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
                            const StepLoopOptions& options);
   // Runs a collective function of the library, which throws Error, without the GIL.
   void run_stage(const std::function<void(Communicator&)>& function);
-  // Inside run_loop: lets `callback` make collective calls. If one of them has a transient failure, throws that as an
-  // Error, from which the loop recovers.
+  // Inside run_loop: lets `callback` make collective calls, and recovers from their transient failures.
   void run_loop_callback(const std::function<void()>& callback);
   void recover();
   void restore_mark(const py::object& state);
@@ -76,8 +75,6 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   int size_;
   bool is_busy_ = false;
   std::optional<std::thread::id> loop_thread_;  // Set during run_loop.
-  // Of any communicator, because a loop's callback may also call a subgroup.
-  static inline thread_local Status latest_failure_;
   // Set by abandon_all. The reference cycle prevents destruction.
   std::shared_ptr<ArrayCommunicator> inherited_self_;
   // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.

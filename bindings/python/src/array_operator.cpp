@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "arrays.hpp"
+#include "signal_monitor.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -81,7 +82,15 @@ OperatorView ArrayOperator::get_loop_view(const py::array& input) const {
   OperatorView view = get_view(input);
   if (view.apply != &apply) return view;
   view.apply = [](const void* context, const void* lower, const void* upper, void* result, std::size_t count) {
-    defer_interrupt([&] { apply(context, lower, upper, result, count); });
+    defer_interrupt([&] {
+      const GilLock lock;
+      try {
+        SignalMonitor::run_pending_handlers();
+        static_cast<const ArrayOperator*>(context)->call_function(lower, upper, result, count);
+      } catch (const py::error_already_set& error) {
+        throw_callback_error(error, record_speculative_error(error));
+      }
+    });
   };
   return view;
 }

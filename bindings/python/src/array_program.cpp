@@ -210,13 +210,9 @@ py::object ArrayProgram::find_cause(const Status& status) const {
 
 std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_already_set& error) {
   if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
-  // A step's own sys.exit() counts only if the sequential program makes that call too.
-  const bool is_exit_of_step = step != kNoStep && !pending_interrupt && error.matches(PyExc_SystemExit) &&
-                               !is_thread_stopped() && !signal_handlers_.has_native_handler() &&
-                               !signal_handlers_.is_in_exception_chain(error.value());
-  exceptions_[step] = {
-      is_exit_of_step ? describe_python_error(error, signal_handlers_) : record_python_error(error, signal_handlers_),
-      error.value()};
+  exceptions_[step] = {step == kNoStep ? record_python_error(error, signal_handlers_)
+                                       : record_speculative_error(error, signal_handlers_),
+                       error.value()};
   return exceptions_[step].text;
 }
 

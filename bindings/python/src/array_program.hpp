@@ -12,6 +12,7 @@
 #include "buffered_output.hpp"
 #include "interpreter.hpp"
 #include "rankscan/step_program.hpp"
+#include "signal_monitor.hpp"
 
 namespace rankscan::python {
 
@@ -73,6 +74,7 @@ class ArrayProgram final : public StepProgram {
   auto run_with_gil(std::uint64_t step, const Function& function) {
     const GilLock lock;
     try {
+      SignalMonitor::run_pending_handlers();
       return function();
     } catch (const py::error_already_set& error) {
       throw_callback_error(error, record_exception(step, error));
@@ -113,6 +115,7 @@ class ArrayProgram final : public StepProgram {
   std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
   py::array argument_;
   SignalHandlers signal_handlers_;
+  SignalMonitor signal_monitor_;
   ProgramFunctions functions_;
   bool is_in_place_;
   py::object context_type_ =

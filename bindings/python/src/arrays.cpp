@@ -10,6 +10,8 @@
 namespace rankscan::python {
 namespace {
 
+using py::detail::npy_api;
+
 // Never released: static destructors run after the interpreter has been finalized.
 py::handle ndarray_type;
 py::handle masked_array_type;
@@ -18,22 +20,44 @@ py::handle itemsize_name;
 py::handle hasobject_name;
 py::handle names_name;
 
-// NumPy also drops the masks of arrays inside lists and tuples, which are searched to `max_depth`.
+py::array convert_with_flags(py::handle value, int flags) {
+  // py::array::ensure would discard an interrupt, which NumPy checks for while it reads a sequence.
+  auto array =
+      py::reinterpret_steal<py::array>(npy_api::get().PyArray_FromAny_(value.ptr(), nullptr, 0, 0, flags, nullptr));
+  if (!array) throw py::error_already_set();
+  return array;
+}
+
+// True if NumPy reads `value` as a whole, and not item by item.
+bool has_array_protocol(py::handle value) {
+  return py::hasattr(value, "__array__") || py::hasattr(value, "__array_interface__") ||
+         py::hasattr(value, "__array_struct__");
+}
+
+// NumPy also drops the masks of arrays inside sequences, which are searched to `max_depth`, and the mask of an array
+// that an __array__ method returns.
 void check_not_masked(py::handle value, py::ssize_t max_depth, const char* parameter_name) {
+  PyObject* const object = value.ptr();
   if (py::type::handle_of(value).is(ndarray_type)) return;
-  if (PyObject_TypeCheck(value.ptr(), reinterpret_cast<PyTypeObject*>(masked_array_type.ptr())) != 0) {
+  if (PyObject_TypeCheck(object, reinterpret_cast<PyTypeObject*>(masked_array_type.ptr())) != 0) {
     throw_invalid_argument("{} is or contains a masked array, whose mask would be ignored; use numpy.ma.filled()",
                            parameter_name);
   }
-  if (max_depth == 0 || !(py::isinstance<py::list>(value) || py::isinstance<py::tuple>(value))) return;
+  if (!PyList_CheckExact(object) && !PyTuple_CheckExact(object)) {
+    if (PyLong_Check(object) || PyFloat_CheckExact(object) || PyUnicode_Check(object) ||
+        PyObject_CheckBuffer(object) != 0)
+      return;
+    if (has_array_protocol(value)) return check_not_masked(convert_with_flags(value, 0), 0, parameter_name);
+  }
+  if (max_depth == 0) return;
   for (const py::handle item : value) check_not_masked(item, max_depth - 1, parameter_name);
 }
 
-void check_plain_data(py::handle source, const py::array& array, const char* parameter_name) {
+void check_plain_data(const py::array& array, const char* parameter_name) {
   if (array.dtype().attr(hasobject_name).cast<bool>()) {
     throw_invalid_argument("{} has dtype {}, which holds Python objects", parameter_name, array.dtype());
   }
-  check_not_masked(source, array.ndim(), parameter_name);
+  check_not_masked(array, 0, parameter_name);
 }
 
 void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
@@ -64,6 +88,22 @@ std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_
   std::vector<std::byte> mask(item_count * get_item_bytes(dtype));
   mark_value_bytes(dtype, mask);
   return mask;
+}
+
+std::vector<std::byte> copy_without_padding(const py::array& array) {
+  const std::vector<std::byte> mask = make_value_mask(array.dtype(), 1);
+  const auto* const source = static_cast<const std::byte*>(array.data());
+  std::vector<std::byte> bytes(get_byte_count(array));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += mask.size()) {
+    for (std::size_t index = 0; index < mask.size(); ++index)
+      bytes[offset + index] = source[offset + index] & mask[index];
+  }
+  return bytes;
+}
+
+bool has_padding(const py::dtype& dtype) {
+  if (dtype.attr(names_name).is_none() && dtype.char_() != 'g' && dtype.char_() != 'G') return false;
+  return std::ranges::count(make_value_mask(dtype, 1), std::byte{0}) != 0;
 }
 
 std::vector<std::byte> make_output_mask(const py::dtype& dtype) {
@@ -101,24 +141,24 @@ std::string describe_items(const py::dtype& dtype, Shape shape) {
   return description;
 }
 
-py::array convert_to_array(py::handle value, const char* parameter_name) {
-  // py::array::ensure would discard an interrupt, which NumPy checks for while it reads a sequence.
-  using py::detail::npy_api;
-  auto array = py::reinterpret_steal<py::array>(npy_api::get().PyArray_FromAny_(
-      value.ptr(), nullptr, 0, 0, npy_api::NPY_ARRAY_ENSUREARRAY_ | npy_api::NPY_ARRAY_C_CONTIGUOUS_, nullptr));
-  if (!array) {
-    py::error_already_set error;
-    if (is_interrupt(error)) throw std::move(error);
-    throw_invalid_argument("{} cannot be converted to an array", parameter_name);
+py::array convert_to_array(py::handle value, const char* parameter_name) try {
+  py::array array = convert_with_flags(value, npy_api::NPY_ARRAY_C_CONTIGUOUS_);  // It keeps a subclass.
+  check_plain_data(array, parameter_name);
+  const bool is_list_or_tuple = PyList_CheckExact(value.ptr()) || PyTuple_CheckExact(value.ptr());
+  if (array.ndim() > 0 && !array.is(value) && (is_list_or_tuple || !has_array_protocol(value))) {
+    check_not_masked(value, array.ndim(), parameter_name);
   }
-  check_plain_data(value, array, parameter_name);
-  return array;
+  if (py::type::handle_of(array).is(ndarray_type)) return array;
+  return convert_with_flags(array, npy_api::NPY_ARRAY_ENSUREARRAY_);
+} catch (const py::error_already_set& error) {
+  if (is_interrupt(error)) throw;
+  throw_invalid_argument("{} cannot be converted to an array", parameter_name);
 }
 
 py::array require_writable_array(py::handle value, const char* parameter_name) {
   if (py::isinstance<py::array>(value)) {
     auto array = py::reinterpret_borrow<py::array>(value);
-    check_plain_data(value, array, parameter_name);
+    check_plain_data(array, parameter_name);
     if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
   }
   throw_invalid_argument("{} must be a writable, C-contiguous numpy.ndarray", parameter_name);

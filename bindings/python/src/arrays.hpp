@@ -29,6 +29,9 @@ std::size_t get_byte_count(const py::array& array);
 
 // `item_count` items of `dtype` in which exactly the padding bytes are 0, as in OperatorView::value_mask.
 std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count);
+// Returns the bytes of `array`, which is C-contiguous, with all padding set to zero.
+std::vector<std::byte> copy_without_padding(const py::array& array);
+bool has_padding(const py::dtype& dtype);
 // For Call::output_mask; empty unless `dtype` is a padded record. In a view such as books[["price"]], the padding holds
 // the other fields.
 std::vector<std::byte> make_output_mask(const py::dtype& dtype);

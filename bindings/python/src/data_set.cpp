@@ -14,6 +14,9 @@ namespace {
 
 using namespace pybind11::literals;
 
+// Of the latest task of this thread.
+thread_local std::stop_token task_stop_token;
+
 // rankscan.DataSet.
 class SharedDataSet {
  public:
@@ -35,8 +38,13 @@ class SharedDataSet {
     run_without_gil([&] {
       const std::lock_guard lock(state_->reader_mutex);
       if (!state_->reader) state_->reader.emplace(data_set.make_reader());
-      const std::span<const std::byte> bytes = state_->reader->read(step, partition);
-      cell.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+      std::optional<std::span<const std::byte>> bytes;
+      while (!(bytes = state_->reader->try_read(step, partition, kSignalCheckInterval))) {
+        if (task_stop_token.stop_requested() || !state_->check_signals()) {
+          return Status(StatusCode::kInterrupted, "a read of a data set was stopped");
+        }
+      }
+      cell.assign(reinterpret_cast<const char*>(bytes->data()), bytes->size());
       return Status();
     });
     return cell;
@@ -47,6 +55,7 @@ class SharedDataSet {
     explicit State(DataSet value) : data_set(std::move(value)) {}
 
     DataSet data_set;
+    std::function<bool()> check_signals = make_signal_check();
     std::mutex reader_mutex;
     std::optional<DataSetReader> reader;
   };
@@ -69,6 +78,17 @@ class TaskWriter {
     append_ranges(step, first_partition, argument, argument.convert_offsets(offsets));
   }
   void close() noexcept { writer_ = nullptr; }
+  // A task that returns its data would otherwise commit empty cells.
+  void check_result(py::handle result) const {
+    const bool has_items = py::hasattr(result, "__len__") &&
+                           py::getattr(result, "ndim", py::none()).not_equal(py::int_(0)) && py::len(result) > 0;
+    if (!has_appended_ && (has_items || PyIter_Check(result.ptr()) != 0)) {
+      throw_invalid_argument(
+          "write_task has appended nothing, and has returned a value of type {}, which is not stored; call "
+          "writer.append",
+          py::type::handle_of(result).attr("__name__"));
+    }
+  }
 
  private:
   void append_ranges(py::handle step, py::handle partition, const DataArgument& data,
@@ -78,6 +98,7 @@ class TaskWriter {
     }
     const std::uint64_t step_index = convert_count(step, 0, "step");
     const std::uint64_t first_partition = convert_count(partition, 0, "partition");
+    has_appended_ = true;
     const GilRelease release;
     for (std::size_t index = 0; index + 1 < offsets.size(); ++index) {
       writer_->append(step_index, first_partition + index,
@@ -86,16 +107,17 @@ class TaskWriter {
   }
 
   DataSetWriter* writer_;
+  bool has_appended_ = false;
   std::thread::id thread_ = std::this_thread::get_id();
 };
 
 // For the library's threads, which run no signal handler.
-auto call_on_task_thread(const auto& function) {
+void call_on_task_thread(const std::function<void()>& function) {
   const GilLock lock;
   try {
-    return function();
+    run_recoverable_callback(function);
   } catch (const py::error_already_set& error) {
-    throw_callback_error(error, describe_python_error(error, {}));
+    throw_task_error(error);
   }
 }
 
@@ -113,11 +135,10 @@ DataSetOptions convert_data_set_options(const py::dict& arguments) {
   options.copy_count = arguments["copy_count"].cast<int>();
   options.metadata = convert_metadata(arguments["metadata"]);
   assign_duration(options.io_timeout, arguments["io_timeout"], "io_timeout");
-  options.is_stop_requested = [] { return pending_interrupt || is_thread_stopped(); };
   if (const py::handle function = py::object(arguments["is_available"]); !function.is_none()) {
     options.get_locality = [function](std::size_t task_index) {
-      const bool is_available =
-          call_on_task_thread([&]() -> bool { return py::bool_(call_python(function, py::int_(task_index))); });
+      bool is_available = false;
+      call_on_task_thread([&] { is_available = py::bool_(call_python(function, py::int_(task_index))); });
       return is_available ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
     };
   }
@@ -135,16 +156,18 @@ SharedDataSet write_tasks(py::handle communicator_object, const py::object& task
     options = convert_data_set_options(arguments);
   });
   const auto run_task = [write_task](DataSetWriter& writer) {
+    task_stop_token = writer.get_context().stop_token;
     call_on_task_thread([&] {
       const py::object object = py::cast(TaskWriter(writer));
       const std::unique_ptr<TaskWriter, decltype([](TaskWriter* open_writer) { open_writer->close(); })> scope(
           object.cast<TaskWriter*>());
-      call_python(write_task, py::int_(writer.get_context().task_index), object);
+      scope->check_result(call_python(write_task, py::int_(writer.get_context().task_index), object));
     });
   };
-  std::optional<SharedDataSet> result;
-  communicator.run_stage([&](Communicator& job) { result.emplace(write_data_set(job, tasks, run_task, options)); });
-  return *std::move(result);
+  std::optional<DataSet> result;
+  communicator.run_stage(
+      [&](Communicator& job) { run_on_stage_thread([&] { result = write_data_set(job, tasks, run_task, options); }); });
+  return SharedDataSet(*std::move(result));
 }
 
 py::object open_directory(py::handle communicator_object, py::handle directory, const py::object& identity) {

@@ -35,7 +35,7 @@ std::pair<std::vector<std::uint64_t>, py::ssize_t> RowFormat::convert_counts(py:
       throw_invalid_argument("the sum of {} exceeds the limit of {} bytes", parameter_name, kMaxCallBytes);
     }
     total_row_count += row_count;
-    item_counts.push_back(row_count * row_item_count_);
+    item_counts.push_back(has_one_item_per_row_ ? row_count : row_count * row_item_count_);
   }
   return {std::move(item_counts), total_row_count};
 }

@@ -1,5 +1,6 @@
 // The blocks of an exchange of NumPy arrays. A block consists of rows, which are the entries of the first axis. The
-// library's elements are the items of the dtype, because a row may exceed the limit on an element.
+// library's elements are the items of the dtype, because a row may exceed the limit on an element. A row
+// without bytes is sent as one byte, so that the library still compares the numbers of rows.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +25,10 @@ class RowFormat {
   [[nodiscard]] std::string describe_row() const { return describe_items(dtype_, row_shape_); }
   [[nodiscard]] py::array make_rows(py::ssize_t row_count) const;
 
+  [[nodiscard]] bool has_empty_rows() const { return row_item_count_ == 0 || get_item_bytes(dtype_) == 0; }
+  // The following methods then count one item for each row.
+  void use_one_item_per_row() { has_one_item_per_row_ = true; }
+
   // Returns the items of each block, and the rows of all.
   [[nodiscard]] std::pair<std::vector<std::uint64_t>, py::ssize_t> convert_counts(py::handle row_counts,
                                                                                   const char* parameter_name,
@@ -38,6 +43,7 @@ class RowFormat {
   py::dtype dtype_;
   std::vector<py::ssize_t> row_shape_;
   py::ssize_t row_item_count_ = 1;
+  bool has_one_item_per_row_ = false;
 };
 
 }  // namespace rankscan::python

@@ -5,8 +5,14 @@
 #include <algorithm>
 #include <csignal>
 
+#include "signal_monitor.hpp"
+
 namespace rankscan::python {
 namespace {
+
+bool is_any_of(const py::object& value, const std::vector<py::object>& objects) {
+  return std::ranges::any_of(objects, [&](const py::object& other) { return other.is(value); });
+}
 
 // Returns the code object that a call of `handler` executes first, or None.
 py::object find_code(py::object handler) {
@@ -17,14 +23,17 @@ py::object find_code(py::object handler) {
 }
 
 std::vector<py::object> find_installed_codes() {
-  const py::module_ signal_module = py::module_::import("_signal");  // A program's signal.py cannot shadow it.
-  const py::object default_handler = signal_module.attr("default_int_handler");
   std::vector<py::object> codes;
-  for (int number = 1; number < NSIG; ++number) {
-    const py::object handler = signal_module.attr("getsignal")(number);
-    if (PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) codes.push_back(find_code(handler));
-  }
+  for (const auto& [number, handler] : list_installed_handlers()) codes.push_back(find_code(handler));
   return codes;
+}
+
+py::object get_handled_exception() {
+  py::object type;
+  py::object value;
+  py::object traceback;
+  PyErr_GetExcInfo(&type.ptr(), &value.ptr(), &traceback.ptr());
+  return value;
 }
 
 // Python passes a handler the signal's number and the interrupted frame, which becomes the handler's caller. A handler
@@ -59,17 +68,31 @@ bool is_handler_call(py::handle frame, const std::vector<py::object>& handler_co
   };
   return std::ranges::adjacent_find(arguments, are_handler_arguments) != arguments.end() ||
          (!has_variadic_arguments && std::ranges::any_of(arguments, may_be_handler_argument) &&
-          std::ranges::any_of(handler_codes, [&](const py::object& other) { return other.is(code); }));
+          is_any_of(code, handler_codes));
 }
 
 }  // namespace
 
-SignalHandlers::SignalHandlers() : initial_codes_(find_installed_codes()) {}
+std::map<int, py::object> list_installed_handlers() {
+  const py::module_ signal_module = py::module_::import("_signal");  // A program's signal.py cannot shadow it.
+  const py::object default_handler = signal_module.attr("default_int_handler");
+  std::map<int, py::object> handlers;
+  for (int number = 1; number < NSIG; ++number) {
+    const py::object handler = signal_module.attr("getsignal")(number);
+    if (PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) handlers[number] = handler;
+  }
+  return handlers;
+}
+
+SignalHandlers::SignalHandlers() : initial_codes_(find_installed_codes()), outer_exception_(get_handled_exception()) {}
 
 bool SignalHandlers::is_in_traceback(py::object traceback) const {
   const std::vector<py::object> codes = get_codes();
+  const bool has_signal_arrived = SignalMonitor::has_signal_arrived();
+  if (has_signal_arrived && has_native_handler()) return true;
   for (; traceback && !traceback.is_none(); traceback = traceback.attr("tb_next")) {
-    if (is_handler_call(traceback.attr("tb_frame"), codes)) return true;
+    const py::object frame = traceback.attr("tb_frame");
+    if (is_handler_call(frame, codes) || (has_signal_arrived && is_any_of(frame.attr("f_code"), codes))) return true;
   }
   return false;
 }
@@ -80,8 +103,7 @@ bool SignalHandlers::is_in_exception_chain(const py::object& exception) const {
     if (is_in_traceback(py::reinterpret_steal<py::object>(PyException_GetTraceback(chain[index].ptr())))) return true;
     for (const auto get_link : {&PyException_GetCause, &PyException_GetContext}) {
       const auto link = py::reinterpret_steal<py::object>(get_link(chain[index].ptr()));
-      const auto is_link = [&](const py::object& other) { return other.is(link); };
-      if (link && PyExceptionInstance_Check(link.ptr()) != 0 && std::ranges::none_of(chain, is_link)) {
+      if (link && PyExceptionInstance_Check(link.ptr()) != 0 && !link.is(outer_exception_) && !is_any_of(link, chain)) {
         chain.push_back(link);
       }
     }

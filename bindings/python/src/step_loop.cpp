@@ -91,8 +91,8 @@ class LoopRun {
       return make_result(summary, carry_);
     } catch (const Error& error) {
       const py::object cause = program_.find_cause(error.status());
-      if (cause && py::isinstance(cause, py::handle(PyExc_SystemExit))) {
-        PyErr_SetObject(PyExc_SystemExit, cause.ptr());
+      if (cause && !py::isinstance(cause, py::handle(PyExc_Exception))) {  // Such as SystemExit.
+        PyErr_SetObject(py::type::handle_of(cause).ptr(), cause.ptr());
       } else {
         set_python_error(error.status(), cause);
       }
@@ -109,8 +109,13 @@ class LoopRun {
     if (!functions.has_step && !(partition_count.is_none() && input.is_none())) {
       throw std::invalid_argument("partition_count and input need StepLoop.run_steps");
     }
-    if (!input.is_none()) options_.input = require_data_set(input);
+    if (!input.is_none()) {
+      options_.input = require_data_set(input);
+      options_.step_count = options_.input->get_step_count();
+      options_.partition_count = options_.input->get_partition_count();
+    }
     if (input.is_none() || !step_count.is_none()) options_.step_count = convert_count(step_count, 0, "step_count");
+    if (options_.step_count == 0) options_.input.reset();  // The library would take 0 for all steps of the input.
     if (!partition_count.is_none()) options_.partition_count = convert_count(partition_count, 1, "partition_count");
   }
 
@@ -149,7 +154,8 @@ class LoopRun {
                                                   std::span<const std::byte> actual) {
     return program_.run_with_gil(kNoStep, [&]() -> std::optional<std::size_t> {
       const py::array_t<bool, py::array::c_style | py::array::forcecast> array(
-          call_python(are_close_, program_.copy_vector(expected), program_.copy_vector(actual)));
+          call_python(py::module_::import("rankscan._step_loop").attr("compare_states"), are_close_,
+                      program_.copy_vector(expected), program_.copy_vector(actual)));
       const std::span flags(array.data(), static_cast<std::size_t>(array.size()));
       const auto index = static_cast<std::size_t>(std::ranges::find(flags, false) - flags.begin());
       if (index == flags.size()) return std::nullopt;

@@ -13,6 +13,8 @@
 | Sort the dictionary for `fold` (not built) | The loop would differ from its sequential program |
 | Count each other carry as a misprediction (not built) | No loop with a dictionary could speculate |
 | Agree on the verdict (not built) | It would be right, but changes the loop's protocol, and adds a round to each batch |
+| A rank that sees two orders requests a recovery, and the loop [continues in lockstep](../loop/lack-of-memory-in-a-prediction.md) (not built) | Every right loop whose order follows the carry would lose its speculation. `run_steps` would still fail, because it compares the ranks' parameters |
+| Continue in lockstep only after the mismatch (not built) | `apply` may have seen wrong states by then, and the error is the only sign of that |
 
 No rule without a message can serve both programs: a rank that sees two orders must fold again, and a rank that sees one cannot know that.
 

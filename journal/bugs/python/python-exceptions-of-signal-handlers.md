@@ -36,10 +36,12 @@ Requiring that error in every loop failed 1 of about 200 runs of these tests on 
 Preventing that would make Ctrl-C wait for a blocked rank, so the test accepts that one error, and requires the text in at least one of 12 loops.
 `check_exit_of_native_signal_handler` covers a handler that leaves no frame.
 
-**Open.** An `Exception` of such a handler still counts as the interrupted function's, so a mispredicted step discards it. No fix was built: without a frame, only ending the loop on every exception would catch it.
+**Open then, and [fixed later](arrival-of-a-signal.md).** An `Exception` of such a handler still counts as the interrupted function's, so a mispredicted step discards it. No fix was built: without a frame, only ending the loop on every exception would catch it.
 `test_known_issue_exception_of_native_signal_handler` shows it.
 
-## Open: two exits whose origin is misjudged
+## Two exits whose origin was misjudged
+
+Both were [fixed later](arrival-of-a-signal.md).
 
 An independent model tester of those corrections found both. No fix was tried, because each earlier change to this search traded one case for another. `test_known_issue_origin_of_an_exit` shows them.
 

@@ -58,5 +58,5 @@ Giving `fold` the copy instead of the error would let it miss the constant in a 
 An independent model tester of those corrections found no wrong result, and two needless failures.
 
 - A shared object whose `__getattr__` raises `KeyError` failed step 0, because the test for a dataclass asked the instance. It now asks the type. Test: `shared_object_with_own_getattr`.
-- **Open.** Cached dataclasses have a `cached_property` that returns a closure, and only one rank reads it. The loop fails with `MismatchError`, which 573733a did not. Probably that rank's comparison evaluates the property
+- **[Fixed later](arrays-lost-their-meaning.md).** Cached dataclasses have a `cached_property` that returns a closure, and only one rank reads it. The loop fails with `MismatchError`, which 573733a did not. Probably that rank's comparison evaluates the property
   to a second closure. No fix was tried; skipping such a property would hide one that the program has assigned. Test: `test_known_issue_cached_closure_of_one_rank`.

@@ -1,5 +1,6 @@
 """One rank of the Python tests: `rank_program.py NAME` runs check_NAME on the communicator of the job."""
 
+import collections
 import contextlib
 import dataclasses
 import functools
@@ -159,6 +160,83 @@ def check_invalid_arguments(world):
         world.recover()
     with pytest.raises(rankscan.MismatchError, match="count"):
         world.all_reduce(np.ones(world.rank + 1), rankscan.SUM)
+
+
+def check_exchanged_rows(world):
+    rank, counts = world.rank, [2, 0, 1]
+    empty_rows = np.ones((counts[rank], 0))
+    assert world.all_gather(empty_rows, counts).shape == (3, 0)
+    assert world.start_all_gather(np.ones((2, 3, 0))).wait().shape == (6, 3, 0)
+    assert world.all_to_all(np.ones((3, 0)), counts, [counts[rank]] * 3).shape == (3 * counts[rank], 0)
+    assert world.scatter(np.ones((3, 0)), empty_rows, 0, counts) is empty_rows
+    rows = np.arange(36).reshape(6, 2, 3)
+    for shape in ((2, 2, 3), (12,)):
+        assert np.array_equal(world.scatter(rows, np.zeros(shape, int), 0).ravel(), rows[2 * rank:][:2].ravel())
+    for call in [lambda: world.all_gather(empty_rows), lambda: world.gather(empty_rows, root=0),
+                 lambda: world.all_gather(empty_rows, [1, 1, 1] if rank == 2 else counts),
+                 lambda: world.all_to_all(np.ones((3 + 3 * rank, 0))),
+                 lambda: world.scatter(np.ones((6, 0)), empty_rows, 0),
+                 lambda: world.scatter(rows[:, 0], np.zeros((3, 2) if rank == 1 else (2, 3), int), 0),
+                 lambda: world.scatter(rows, np.zeros((2, 3, 2) if rank == 1 else (2, 2, 3), int), 0),
+                 lambda: world.scatter(rows[:3], np.zeros((3, 2) if rank == 1 else (2, 3), int), 0)]:
+        with pytest.raises(rankscan.MismatchError):
+            call()
+        world.recover()
+
+
+def check_wrapped_masks(world):
+    class Variable(collections.UserList):
+        def __init__(self, values):
+            super().__init__(values.tolist())
+            self.values = values
+
+        def __array__(self, *arguments, **options):
+            return self.values
+
+    for wrap in (Variable, lambda values: collections.deque([values]), lambda values: [Variable(values)],
+                 lambda values: collections.UserList([(Variable(values),)])):
+        with pytest.raises(rankscan.InvalidArgumentError, match="masked"):
+            world.all_reduce(wrap(np.ma.array([1, 999], mask=[False, True])), rankscan.SUM)
+        world.recover()
+        total = world.all_reduce(wrap(np.array([1, 2]).view(np.recarray)), rankscan.SUM)
+        assert type(total) is np.ndarray and total.ravel().tolist() == [3, 6]
+    assert world.all_reduce([range(2), bytearray([1, 2])], rankscan.SUM).tolist() == [[0, 3], [3, 6]]
+
+
+def check_memory_order_of_parameters(world):
+    def get_amount(table):
+        return int(list(np.nditer(table))[1]) + (table.dtype.metadata or {}).get("fee", 0)
+
+    table = np.array([[1, 2], [3, 4]])
+    for later_table in (np.asfortranarray(table), np.flip(np.flip(table).copy()), np.broadcast_to(table[0], (2, 2)),
+                        table.astype(np.dtype(int, metadata={"fee": 5}))):
+        def get_tables(step, carry):
+            return [later_table if carry[0] >= 200 else table]
+
+        expected = 0
+        for step in range(100):
+            expected += 4 * get_amount(get_tables(step, [expected])[0])
+        result = rankscan.StepLoop(world, rankscan.SUM, 100, partition_count=4, window=16).run_steps(
+            [0], lambda context, tables, state, output: state + get_amount(tables[0]), get_parameters=get_tables)
+        assert result.carry[0] == expected
+
+
+def check_non_finite_states(world):
+    def deposit(context, balances, output):
+        balances[1] += 0.05
+        balances[1] += 0.05
+        balances[2] = late_value if context.step == 3 and not context.is_prediction else balances[2]
+
+    def run_steps(are_close):
+        loop = rankscan.StepLoop(world, rankscan.SUM, 7, partition_count=14, are_close=are_close)
+        return loop.run_steps(np.array([np.nan, 0, 0, np.inf]), deposit).carry
+
+    late_value = 0
+    for are_close in (np.isclose, np.allclose, lambda expected, actual: abs(expected - actual) < 1e-9):
+        assert np.allclose(run_steps(are_close), [np.nan, 9.8, 0, np.inf], equal_nan=True)
+    late_value = np.nan
+    with pytest.raises(rankscan.InvalidArgumentError, match="step 3: verification failed"):
+        run_steps(np.isclose)
 
 
 def check_mismatched_arrays(world):
@@ -321,6 +399,25 @@ def check_exit_in_fold(world):
         run_loop(1001)
 
 
+def check_base_exception_of_step(world):
+    class Rejection(BaseException):
+        pass
+
+    def reject(*arguments):
+        raise Rejection("rejected")
+
+    def add_bounded(lower, upper):
+        return reject() if (upper < 0).any() else lower + upper
+
+    assert run_mispredicted_loop(world, reject).carry[0] == 1000 * world.size
+    loop = rankscan.StepLoop(world, rankscan.Operator("add", add_bounded, 0, exact=True), 100, window=16)
+    result = loop.run([0], lambda step, carry: int(carry[0]),
+                      lambda step, total, values: [1 if total == step * world.size else -1], lambda *arguments: None)
+    assert result.carry[0] == 100 * world.size
+    with pytest.raises(Rejection if world.rank == 0 else (Rejection, rankscan.OperatorFailedError), match="rejected"):
+        rankscan.StepLoop(world, rankscan.SUM, 10).run([0], None, reject, reject)
+
+
 def add_wrapper(function):
     return lambda *arguments: function(*arguments)
 
@@ -391,9 +488,16 @@ def check_exit_of_native_signal_handler(world):
 
 def check_exception_of_native_signal_handler(world):
     signal.signal(signal.SIGALRM, divmod)  # It raises TypeError without a Python frame.
-    with contextlib.suppress(TypeError, rankscan.OperatorFailedError, rankscan.CallInterruptedError):
+    with expect_interrupt(world, TypeError, "divmod"):
         run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
-        print("discarded", flush=True)
+    world.recover()
+    assert signal.getsignal(signal.SIGALRM) is divmod
+    # A handler that has returned in an earlier step is not the origin of an exception.
+    signal.signal(signal.SIGALRM, slice)
+    result = rankscan.StepLoop(world, rankscan.SUM, 100, window=16).run(
+        [0], lambda step, carry: int(carry[0]), lambda step, total, values: [1 // (total == step * world.size)],
+        lambda *arguments: signal.raise_signal(signal.SIGALRM))
+    assert result.carry[0] == 100 * world.size
 
 
 def check_exit_of_handler_that_assigns_its_parameters(world):
@@ -402,9 +506,8 @@ def check_exit_of_handler_that_assigns_its_parameters(world):
         sys.exit(f"{number} in {frame}")
 
     signal.signal(signal.SIGALRM, exit_with_names)
-    with contextlib.suppress(SystemExit, rankscan.OperatorFailedError, rankscan.CallInterruptedError):
+    with expect_interrupt(world, SystemExit, "SIGALRM in"):
         run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
-        print("discarded", flush=True)
 
 
 def check_exit_of_step_within_except_clause(world):
@@ -412,12 +515,7 @@ def check_exit_of_step_within_except_clause(world):
     try:
         signal.raise_signal(signal.SIGALRM)
     except ZeroDivisionError:
-        try:
-            run_mispredicted_loop(world, sys.exit)
-        except SystemExit:
-            print("exited", flush=True)
-        except (rankscan.OperatorFailedError, rankscan.CallInterruptedError):
-            assert world.rank != 1
+        assert run_mispredicted_loop(world, sys.exit).carry[0] == 1000 * world.size
 
 
 def check_exception_of_step_with_code_of_signal_handler(world):
@@ -669,14 +767,11 @@ def check_cached_closure_of_one_rank(world):
             return lambda: self.fee
 
     get_schedule = functools.lru_cache(2)(Schedule)
-    try:
-        result = rankscan.StepLoop(world, rankscan.SUM, 400, window=16).run(
-            [0, 0], lambda step, carry: get_schedule(int(carry[0]) // (20 * world.size)),
-            lambda step, schedule, values: [1, schedule.compute_fee() if world.rank == 1 else schedule.fee],
-            lambda *arguments: None)
-        assert result.carry[1] == world.size * sum(step // 20 for step in range(400))
-    except rankscan.MismatchError:
-        print("mismatch", flush=True)
+    result = rankscan.StepLoop(world, rankscan.SUM, 400, window=16).run(
+        [0, 0], lambda step, carry: get_schedule(int(carry[0]) // (20 * world.size)),
+        lambda step, schedule, values: [1, schedule.compute_fee() if world.rank == 1 else schedule.fee],
+        lambda *arguments: None)
+    assert result.carry[1] == world.size * sum(step // 20 for step in range(400))
 
 
 def check_shared_object_with_own_getattr(world):

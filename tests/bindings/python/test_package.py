@@ -52,6 +52,8 @@ def run_rank_program(name, launch_options="", **options):
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
     ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
     ("shared_object_with_own_getattr", ""), ("exchanges", "--virtual-nodes 2"),
+    ("exchanged_rows", "--virtual-nodes 2"), ("wrapped_masks", ""), ("memory_order_of_parameters", ""),
+    ("non_finite_states", ""), ("base_exception_of_step", ""),
 ])
 def test_three_ranks(name, launch_options):
     run_rank_program(name, launch_options)
@@ -60,7 +62,8 @@ def test_three_ranks(name, launch_options):
 @pytest.mark.parametrize("launch_options", ["", "--cores 1"])
 @pytest.mark.parametrize("name", ["constants_with_equal_fields", "new_and_cached_identity_parameters",
                                   "overwritten_object_behind_own_equality", "constants_in_shared_objects",
-                                  "expiring_identity_parameters", "constants_with_cached_closure"])
+                                  "expiring_identity_parameters", "constants_with_cached_closure",
+                                  "cached_closure_of_one_rank"])
 def test_parameters_that_are_compared_by_identity(name, launch_options):
     run_rank_program(name, launch_options)
 
@@ -69,16 +72,10 @@ def test_parameters_that_are_compared_by_identity(name, launch_options):
                                   "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted",
                                   "exception_of_step_with_code_of_signal_handler",
                                   "exit_after_exception_of_signal_handler", "exit_of_native_signal_handler",
-                                  "frame_whose_locals_are_no_dictionary"])
+                                  "frame_whose_locals_are_no_dictionary", "exception_of_native_signal_handler",
+                                  "exit_of_handler_that_assigns_its_parameters", "exit_of_step_within_except_clause"])
 def test_signal_handlers(name):
     run_rank_program(name)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="See journal/bugs/python/python-exceptions-of-signal-handlers.md")
-def test_known_issue_exception_of_native_signal_handler():
-    if "discarded" in run_rank_program("exception_of_native_signal_handler"):
-        pytest.fail("the loop has discarded the exception of a signal handler that is not written in Python")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
@@ -86,22 +83,6 @@ def test_known_issue_exception_of_native_signal_handler():
 def test_known_issue_dictionary_order_differs_between_ranks():
     if "mismatch" in run_rank_program("dictionary_order"):
         pytest.fail("the loop has failed for parameters that are equal except for their order")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="See journal/bugs/python/python-exceptions-of-signal-handlers.md")
-@pytest.mark.parametrize("name, symptom", [("exit_of_handler_that_assigns_its_parameters", "discarded"),
-                                           ("exit_of_step_within_except_clause", "exited")])
-def test_known_issue_origin_of_an_exit(name, symptom):
-    if symptom in run_rank_program(name):
-        pytest.fail("the loop has confused the exit of a signal handler with that of a mispredicted step")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="See journal/bugs/python/python-identity-parameters.md")
-def test_known_issue_cached_closure_of_one_rank():
-    if "mismatch" in run_rank_program("cached_closure_of_one_rank"):
-        pytest.fail("the loop has failed for a cached property that only one rank has evaluated")
 
 
 def test_directories_of_two_runs_without_an_identity_are_never_mixed(tmp_path):
