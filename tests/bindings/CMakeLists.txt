@@ -9,8 +9,9 @@ add_executable(c_exit_handler_test c/exit_handler_test.c)
 add_executable(c_in_place_test c/in_place_test.c)
 add_executable(c_marks_test c/marks_test.c)
 add_executable(c_omitted_loop_test c/omitted_loop_test.c)
+add_executable(c_stage_test c/stage_test.c)
 foreach(program IN ITEMS c_api_test c_completion_test c_exit_handler_test c_in_place_test c_marks_test
-                         c_data_set_test c_omitted_loop_test c_step_loop_test)
+                         c_data_set_test c_omitted_loop_test c_stage_test c_step_loop_test)
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
   target_link_libraries(${program} PRIVATE rankscan::rankscan)
 endforeach()
@@ -29,6 +30,11 @@ add_binding_test(c_api.in_place COMMAND $<TARGET_FILE:rankscan_cli> run -n 7 --t
 add_binding_test(c_api.data_set COMMAND sh -c [[set -- "$@" "$(mktemp -d)" && trap 'rm -r "$3"' EXIT &&
                    "$1" run -n 3 --timeout 30s --virtual-nodes 2 -- "$2" "$3/input"]]
                  sh $<TARGET_FILE:rankscan_cli> $<TARGET_FILE:c_data_set_test>)
+set(run_in_directory sh -c [[directory=$(mktemp -d) && trap 'rm -r "$directory"' EXIT && "$@" "$directory"]] sh
+                     $<TARGET_FILE:rankscan_cli> run --timeout 30s --cores 1)
+add_binding_test(c_api.task_disk_error COMMAND ${run_in_directory} -n 3 --virtual-nodes 3
+                 -- $<TARGET_FILE:c_stage_test> disk_error)
+add_binding_test(c_api.stage_interrupt COMMAND ${run_in_directory} -n 2 -- $<TARGET_FILE:c_stage_test> interrupt)
 foreach(name IN ITEMS marks omitted_loop)
   add_binding_test(c_api.${name} COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s --max-restarts 1
                    -- $<TARGET_FILE:c_${name}_test>)
@@ -50,6 +56,19 @@ if(RANKSCAN_PYTHON)
   add_binding_test(python.package.calls COMMAND ${pytest} -k three_ranks)
   add_binding_test(python.package.loops COMMAND ${pytest} -k "not three_ranks and loop")
   add_binding_test(python.package.other COMMAND ${pytest} -k "not three_ranks and not loop")
+
+  # From scripts/install-numpy. The wheel's test needs Debian's packages, and faults do not depend on NumPy.
+  set(numpy_python ${PROJECT_SOURCE_DIR}/build/numpy/bin/python3)
+  if(EXISTS ${numpy_python} AND RANKSCAN_PYTHON STREQUAL /usr/bin/python3)
+    list(TRANSFORM pytest REPLACE "^${RANKSCAN_PYTHON}$" ${numpy_python})
+    set(filter "not (wheel or test_positions or gil or signal or daemon or interrupt or killed or disk_error)")
+    add_binding_test(python.numpy2.calls COMMAND ${pytest} -k "${filter} and three_ranks")
+    add_binding_test(python.numpy2.other COMMAND ${pytest} -k "${filter} and not three_ranks")
+  endif()
+
+  add_binding_test(c_api.released_abi COMMAND ${RANKSCAN_PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/c/check_abi.py
+                   ${CMAKE_C_COMPILER} ${PROJECT_SOURCE_DIR}/include $<TARGET_FILE:rankscan>)
+  set_property(TEST c_api.released_abi APPEND PROPERTY LABELS no-sanitizer)
 endif()
 
 add_subdirectory(mpi)
