@@ -140,14 +140,31 @@ void check_titles(const TableStart& start, const FileLayout& layout) {
   }
 }
 
-// The option is a further column, as a segment of the path is.
+// Adds a column with one value for all rows, as a segment of the path is.
+void add_constant_column(Role role, std::string name, std::string value, ColumnDeclaration declaration,
+                         FileLayout& layout) {
+  declaration.roles = {role};
+  layout.binding.columns_by_role[static_cast<std::size_t>(role)].push_back(layout.binding.columns.size());
+  layout.binding.columns.push_back({.name = std::move(name), .declaration = std::move(declaration)});
+  layout.path_values.push_back(std::move(value));
+  ++layout.constant_column_count;
+}
+
 void add_default_date(const Schema& schema, FileLayout& layout) {
-  ColumnBinding& binding = layout.binding;
-  if (!schema.date.empty() && binding.get_columns(Role::kDate).empty()) {
-    binding.columns_by_role[static_cast<std::size_t>(Role::kDate)].push_back(binding.columns.size());
-    binding.columns.push_back(
-        {.name = "--date", .declaration = {.roles = {Role::kDate}, .time_format = kIsoDateFormat}});
-    layout.path_values.push_back(schema.date);
+  if (!schema.date.empty() && layout.binding.get_columns(Role::kDate).empty()) {
+    add_constant_column(Role::kDate, "--date", schema.date, {.time_format = kIsoDateFormat}, layout);
+  }
+}
+
+// A currency in the name of a booked column counts as a sign beside each of its values does.
+void add_named_currencies(FileLayout& layout) {
+  for (const Role role : {Role::kPrice, Role::kFee}) {
+    for (const std::size_t column : layout.binding.get_columns(role)) {
+      const std::string name = layout.binding.columns[column].name;
+      if (const std::string_view currency = find_named_currency(name); !currency.empty()) {
+        add_constant_column(Role::kCurrency, name, std::string(currency), {}, layout);
+      }
+    }
   }
 }
 
@@ -158,10 +175,8 @@ void add_default_multiplier(const Schema& schema, FileLayout& layout) {
   for (const ColumnDeclaration& column : schema.columns) {
     if (!column.default_value) continue;
     if (binding.get_columns(Role::kMultiplier).empty()) {
-      binding.columns_by_role[static_cast<std::size_t>(Role::kMultiplier)].push_back(binding.columns.size());
-      binding.columns.push_back({.name = column.name + " (default)",
-                                 .declaration = {.roles = {Role::kMultiplier}, .default_value = column.default_value}});
-      layout.path_values.emplace_back();
+      add_constant_column(Role::kMultiplier, column.name + " (default)", "", {.default_value = column.default_value},
+                          layout);
     } else if (binding.columns.back().declaration.default_value != column.default_value) {
       throw_line_error(layout.header_line, R"(the file has no multiplier column, and the schema declares several with )"
                                            R"(different "default" values; keep one)");
@@ -189,6 +204,7 @@ void bind_file_columns(const std::string& path, const Schema& schema, FileLayout
                 [&](const auto& entry) { return !layout.binding.is_column_read(entry.first); });
   add_default_date(schema, layout);
   add_default_multiplier(schema, layout);
+  add_named_currencies(layout);
 }
 
 void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {

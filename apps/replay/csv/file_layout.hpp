@@ -23,6 +23,7 @@ struct FileLayout {
   TablePosition data_start;
   ColumnBinding binding;  // Of the columns of `shape`, and then those of the path.
   std::vector<std::string> path_values;
+  std::size_t constant_column_count = 0;  // The last columns, whose values come from options and names.
   // The values of the path whose column the file has too, with its index. Ignored columns have none.
   std::vector<std::pair<std::size_t, std::string>> repeated_path_values;
   NumberSyntax numbers;

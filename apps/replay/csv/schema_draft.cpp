@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <span>
 
 #include "replay/csv/chunker.hpp"
 #include "replay/csv/file_layout.hpp"
@@ -41,10 +42,12 @@ std::string quote_json(std::string_view text) {
 }
 
 // Returns the index in `draft` of each column of a file. Columns that share a name are selected by number.
-std::vector<std::size_t> add_columns(const ColumnBinding& binding, Draft& draft) {
+std::vector<std::size_t> add_columns(const csv::FileLayout& layout, Draft& draft) {
+  const auto columns =
+      std::span(layout.binding.columns).first(layout.binding.columns.size() - layout.constant_column_count);
   std::vector<std::size_t> indices;
-  for (BoundColumn column : binding.columns) {
-    if (std::ranges::count(binding.columns, column.name, &BoundColumn::name) > 1) {
+  for (BoundColumn column : columns) {
+    if (std::ranges::count(columns, column.name, &BoundColumn::name) > 1) {
       column.name = std::to_string(indices.size() + 1);
     }
     const auto get_name = [](const DraftColumn& other) -> const std::string& { return other.column.name; };
@@ -75,7 +78,7 @@ void add_file(const InputFile& file, const Schema& syntax, Draft& draft) {
     if (parquet_rows) return parquet_rows->read_rows(text);
     csv::read_stream_rows(stream, kChunkBytes, layout.dialect, text);
   };
-  const std::vector<std::size_t> indices = add_columns(layout.binding, draft);
+  const std::vector<std::size_t> indices = add_columns(layout, draft);
   ++draft.file_count;
   draft.has_header = layout.shape.has_header;
   stream.skip_peeked_bytes(layout.data_start.offset);
@@ -98,7 +101,7 @@ void add_file(const InputFile& file, const Schema& syntax, Draft& draft) {
         }
         fields.resize(layout.shape.names.size());
         fields.insert(fields.end(), layout.path_values.begin(), layout.path_values.end());
-        for (std::size_t index = 0; index < fields.size(); ++index) {
+        for (std::size_t index = 0; index < indices.size(); ++index) {
           auto& values = draft.columns[indices[index]].values;
           if (values.size() <= kMaxListedValueCount && !values.contains(fields[index])) {
             values.emplace(fields[index]);

@@ -5,6 +5,7 @@
 #include "replay/csv/foreign_format.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/number_text.hpp"
 
 namespace rankscan::replay::csv {
 namespace {
@@ -59,23 +60,31 @@ std::optional<TableStart> find_table_start(std::string_view head, const Schema& 
   }
   check_is_text(head);
   const std::uint64_t declared_line = schema.header_line.value_or(0);
+  const Dialect comment_dialect{.comment_prefix = schema.comment_prefix ? *schema.comment_prefix : std::string_view()};
   std::optional<TableStart> best;
   std::size_t best_score = 0;
+  bool is_best_comment = false;
   std::vector<std::string> lines;
   std::size_t offset = head.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
   for (std::uint64_t line = 1; line <= std::max(kMaxHeaderLine, declared_line); ++line) {
     const std::string_view text = head.substr(offset);
     const bool is_candidate = declared_line == 0 || line == declared_line;
+    const std::size_t end = text.find_first_of("\r\n");
+    const bool is_comment = comment_dialect.is_comment(text.substr(0, end));
     for (const char delimiter : schema.delimiter ? std::string_view(&*schema.delimiter, 1) : kDelimiters) {
       Row row = is_candidate ? read_first_row(text, delimiter) : Row{};
-      if (const std::size_t score = get_score({row.fields.begin(), row.fields.end()}); score > best_score) {
+      const std::size_t score = get_score({row.fields.begin(), row.fields.end()});
+      // A comment is the header only if no other line is.
+      const bool replaces_comment =
+          is_best_comment && !is_comment && score == best_score && std::ranges::none_of(row.fields, is_number);
+      if (score > best_score || replaces_comment) {
+        is_best_comment = is_comment;
         best = {
             {delimiter}, {}, std::move(row.fields), {offset, line}, {offset + row.byte_count, line + row.line_count}};
         best_score = score;
       }
     }
-    const std::size_t end = text.find_first_of("\r\n");
-    if (end == std::string_view::npos || best_score >= sufficient_score) {
+    if (end == std::string_view::npos || (best_score >= sufficient_score && !is_best_comment)) {
       break;
     }
     lines.emplace_back(text.substr(0, end));
@@ -91,7 +100,7 @@ std::optional<TableStart> find_table_start(std::string_view head, const Schema& 
   best->title_lines = std::move(lines);
   const std::string_view table = head.substr(best->first_row_position.offset);
   const bool is_detected = !schema.escape && table.find('"') != std::string_view::npos;
-  if (schema.comment_prefix) best->dialect.comment_prefix = *schema.comment_prefix;
+  best->dialect.comment_prefix = comment_dialect.comment_prefix;
   best->dialect.escape = is_detected ? detect_escape(table, best->dialect) : schema.escape.value_or(Escape::kDouble);
   best->dialect.allows_leading_quote = schema.escape.has_value();
   return best;

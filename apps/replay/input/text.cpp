@@ -87,6 +87,15 @@ std::string fold_similar_letters(const std::string& text) {
                      [](utf8proc_int32_t code_point, void*) { return utf8proc_tolower(utf8proc_toupper(code_point)); });
 }
 
+bool equals_in_any_case(std::string_view left, std::string_view right) {
+  if ((is_ascii(left) && is_ascii(right)) || !is_valid_utf8(left) || !is_valid_utf8(right)) {
+    return equals_ignoring_case(left, right);
+  }
+  return fold_letter_case(std::string(left)) == fold_letter_case(std::string(right));
+}
+
+bool is_valid_utf8(std::string_view text) { return is_ascii(text) || escape_invalid_utf8(text).size() == text.size(); }
+
 std::string escape_invalid_utf8(std::string_view text) {
   std::string escaped;
   while (!text.empty()) {

@@ -71,6 +71,10 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 // As fold_unicode(), and also equal for the dotted and dotless i, whose case depends on the language.
 [[nodiscard]] std::string fold_similar_letters(const std::string& text);
 
+// As equals_ignoring_case(), for any script. Text that is not UTF-8 is compared as ASCII.
+[[nodiscard]] bool equals_in_any_case(std::string_view left, std::string_view right);
+
+[[nodiscard]] bool is_valid_utf8(std::string_view text);
 // Replaces each byte that is not a part of valid UTF-8 by `\xNN`.
 [[nodiscard]] std::string escape_invalid_utf8(std::string_view text);
 

@@ -34,8 +34,8 @@ constexpr auto kSpreadsheetErrors =
 void check_name_part(std::string_view value, const BoundColumn& column) {
   const char* problem = nullptr;
   if (!is_printable_utf8(value)) {
-    problem = escape_invalid_utf8(value) == value ? "has a control or invisible character; remove it"
-                                                  : "is not printable UTF-8; save the file as CSV in UTF-8";
+    problem = is_valid_utf8(value) ? "has a control or invisible character; remove it"
+                                   : "is not printable UTF-8; save the file as CSV in UTF-8";
   } else if (is_rounded_number(value) || std::ranges::count(kSpreadsheetErrors, value) > 0) {
     problem = "is a spreadsheet's error or rounded number, which may stand for several books; write it in full";
   } else if (std::ranges::count(value, '"') % 2 != 0) {

@@ -52,9 +52,13 @@ bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
   return is_consistent;
 }
 
+bool is_single_letter(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; }) <= 1;
+}
+
 // Letter case distinguishes single letters, as it does in FIX, and codes that are declared in two cases.
 bool is_same_code(std::string_view value, std::string_view code) {
-  return value == code || (value.size() > 1 && equals_ignoring_case(value, code));
+  return value == code || (!is_single_letter(value) && equals_in_any_case(value, code));
 }
 
 const Code* find_declared_code(std::string_view value, const std::vector<Code>& codes) {
@@ -75,7 +79,7 @@ bool matches_filter(std::string_view value, const BoundColumn& column, const Sch
 std::optional<RowMeaning> find_single_meaning(std::string_view value, const BoundColumn& column, const Schema& schema) {
   const bool is_side = column.has_role(Role::kSide);
   for (const Code& code : schema.side_codes) {
-    if (is_side && equals_ignoring_case(value, code.value)) {
+    if (is_side && equals_in_any_case(value, code.value)) {
       return RowMeaning{code.side};
     }
   }

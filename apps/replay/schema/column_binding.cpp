@@ -171,7 +171,8 @@ std::vector<std::size_t> find_columns(std::span<const std::string> names, std::s
     const std::string normalized_name = normalize_name(name);
     indices = find_all([&](std::string_view other) { return other == name; });
     if (indices.empty() && !normalized_name.empty()) {
-      indices = find_all([&](std::string_view other) { return normalize_name(other) == normalized_name; });
+      indices =
+          find_all([&](std::string_view other) { return equals_in_any_case(normalize_name(other), normalized_name); });
     }
   }
   return indices.empty() && prefers_number && number >= 1 && number <= names.size() ? std::vector{number - 1} : indices;

@@ -90,6 +90,25 @@ std::optional<Currency> parse_currency(std::string_view text) {
   return make_currency(text);
 }
 
+std::string_view find_named_currency(std::string_view column_name) {
+  std::string_view currency;
+  for (std::string_view rest = column_name; !rest.empty();) {
+    const std::string_view word = rest.substr(0, rest.find_first_of(" _-/,()[]"));
+    rest.remove_prefix(std::min(word.size() + 1, rest.size()));
+    const auto is_word = [&](std::string_view code) { return equals_ignoring_case(word, code); };
+    // "Try" and "Ron" are words.
+    const bool is_capitalized = word.size() >= 3 && word[0] == to_upper(word[0]) && word[1] != to_upper(word[1]);
+    const bool is_currency =
+        std::ranges::count(kSigns, word, &std::pair<std::string_view, std::string_view>::first) > 0 ||
+        std::ranges::count(kUnitCodes, word, &std::pair<std::string_view, std::string_view>::first) > 0 ||
+        (!is_capitalized && std::ranges::any_of(kCommonCodes, is_word));
+    if (!is_currency) continue;
+    if (!currency.empty()) return "";  // As in "Rate EUR/USD".
+    currency = word;
+  }
+  return currency;
+}
+
 bool is_common_minor_unit(std::string_view text) {
   return is_minor_unit(text) &&
          std::ranges::any_of(kCommonCodes, [&](std::string_view code) { return equals_ignoring_case(text, code); });

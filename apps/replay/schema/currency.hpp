@@ -24,6 +24,9 @@ struct Currency {
 // Returns nullopt unless `text` is a currency sign, or a code of up to 8 letters and digits.
 [[nodiscard]] std::optional<Currency> parse_currency(std::string_view text);
 
+// The currency sign or common code in the name of a column, as in "Price (GBp)" or "fee_usd", or an empty text.
+[[nodiscard]] std::string_view find_named_currency(std::string_view column_name);
+
 // Whether `text` is a common code whose last letter is in lower case, as "GBp" is.
 [[nodiscard]] bool is_common_minor_unit(std::string_view text);
 

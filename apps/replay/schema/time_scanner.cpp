@@ -106,8 +106,11 @@ bool consume_zone(std::string_view& text, Zone& zone) {
   if (zone.minutes) {
     return !name.empty();
   }
+  // "West Asia Time" and "GMT Standard Time", which is London's, only begin like an abbreviation.
+  const bool is_first_word =
+      text.starts_with(" Standard") || text.starts_with(" Daylight") || (name == "West" && text.starts_with(' '));
   for (const auto& [known_name, hours] : kZoneHours) {
-    if (equals_ignoring_case(name, known_name)) {
+    if (!is_first_word && equals_ignoring_case(name, known_name)) {
       zone = {.minutes = hours * 60};
       return true;
     }

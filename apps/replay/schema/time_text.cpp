@@ -315,14 +315,17 @@ std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
   const FieldKind kind = fields.date.empty() ? FieldKind::kTime : FieldKind::kTimeBesideDate;
   std::optional<ParsedField> field =
       fields.time.empty() ? parse_date() : parse_field(fields.time, syntax_.time_format, kind, syntax_.date_layouts);
-  const std::optional<Zone> zone = scan_zone(fields.zone);
+  std::optional<Zone> zone = scan_zone(fields.zone);
   if (!field || !zone) {
     return std::nullopt;
   }
   if (!fields.date.empty() && !fields.time.empty()) {
-    if (const std::optional<ParsedField> date = parse_date(); !date || !add_date(*field, *date)) {
+    const std::optional<ParsedField> date = parse_date();
+    if (!date || !add_date(*field, *date)) {
       return std::nullopt;
     }
+    // Programs write a plain date as midnight in UTC, whatever the zone of the time is.
+    if (zone->empty() && date->zone.minutes != 0) zone = date->zone;
   }
   apply_zone(field->time, field->zone.empty() ? *zone : field->zone);
 

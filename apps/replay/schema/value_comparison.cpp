@@ -116,15 +116,14 @@ bool may_be_same_date(std::string_view field, std::string_view value, const Boun
 }
 
 ValueRelation compare_letters(std::string_view field, std::string_view value) {
-  if (is_ascii(field) && is_ascii(value)) {
-    return equals_ignoring_case(field, value) ? ValueRelation::kEqual : ValueRelation::kDifferent;
-  }
+  if (equals_in_any_case(field, value)) return ValueRelation::kEqual;
+  if (is_ascii(field) && is_ascii(value)) return ValueRelation::kDifferent;
   const std::string left(field);
   const std::string right(value);
   // In another encoding, only the ASCII bytes can be compared.
-  if (escape_invalid_utf8(left) != left || escape_invalid_utf8(right) != right) {
+  if (!is_valid_utf8(left) || !is_valid_utf8(right)) {
     const auto keep_ascii = [](std::string text) {
-      if (escape_invalid_utf8(text) == text) text = compose_unicode(text);
+      if (is_valid_utf8(text)) text = compose_unicode(text);
       std::erase_if(text, [](char byte) { return !is_ascii({&byte, 1}); });
       return text;
     };
@@ -132,7 +131,6 @@ ValueRelation compare_letters(std::string_view field, std::string_view value) {
                ? ValueRelation::kSimilar
                : ValueRelation::kDifferent;
   }
-  if (fold_letter_case(left) == fold_letter_case(right)) return ValueRelation::kEqual;
   return fold_similar_letters(left) == fold_similar_letters(right) ? ValueRelation::kSimilar
                                                                    : ValueRelation::kDifferent;
 }
@@ -144,6 +142,7 @@ ValueRelation compare_letter_case(std::string_view field, std::string_view value
     return std::ranges::count(column.declaration.codes, text, &Code::value) > 0;
   };
   if (is_declared_code(field) && is_declared_code(value)) return ValueRelation::kDifferent;
+  if (!is_valid_utf8(field) || !is_valid_utf8(value)) return ValueRelation::kEqual;
   const bool may_differ = column.declaration.roles.intersects({Role::kSymbol, Role::kAccount})
                               ? schema.symbol_case == SymbolCase::kDistinct &&
                                     compose_unicode(std::string(field)) != compose_unicode(std::string(value))

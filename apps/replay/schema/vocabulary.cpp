@@ -100,6 +100,7 @@ bool contains_word(std::string_view list, std::string_view word) {
 }
 
 std::optional<DocumentedName> find_documented_name(std::string_view column_name) {
+  if (column_name.find('%') != std::string_view::npos) return std::nullopt;  // A percentage needs a multiplier.
   const std::string name = normalize_name(column_name);
   for (const RoleNames& names : kRoles) {
     if (const bool is_fallback = contains_word(names.fallback_names, name);

@@ -220,5 +220,27 @@ TEST(ColumnTest, AnAbsentOptionalMultiplierHasItsDefault) {
                make_schema(first + R"(, "lot": {"role": "multiplier", "optional": true, "default": 10})"));
 }
 
+TEST(ColumnTest, NamesAndCodesMatchInAnyScriptsCase) {
+  const Schema schema =
+      make_schema(R"("GRÖSSE": "quantity", "сторона": {"role": "side", "codes": {"покупка": "buy", "п": "sell"}})");
+  const std::string header = "symbol,Сторона,Gro\u0308ße,price\n";
+  EXPECT_EQ(describe_events(header + "A,ПОКУПКА,1,2\nA,п,3,2\n", schema), "A buy 1 2; A sell 3 2");
+  expect_error(header + "A,П,1,2\n", "is not among the codes", schema);
+}
+
+TEST(ColumnTest, TheUnitInAPricesNameIsUsedOrRefused) {
+  const Schema schema = make_schema(R"("4": "price")");
+  for (const auto& [name, currency] : {std::pair("Price (GBp)", "GBX"),
+                                       {"price_usd", "USD"},
+                                       {"Kurs in €", "EUR"},
+                                       {"Px [ZAc]", "ZAC"},
+                                       {"Rate EUR/USD", ""},
+                                       {"Try price", ""}}) {
+    EXPECT_EQ(parse_rows(fmt::format("symbol,side,quantity,{}\nA,buy,1,2\n", name), schema).at(0).currency, currency);
+  }
+  expect_error("symbol,side,quantity,Price (GBp),ccy\nA,buy,1,2,GBP\n", "\"Price (GBp)\" is not in GBP", schema);
+  expect_error("symbol,side,quantity,Price (%)\nA,buy,1,2\n", "--price-column");
+}
+
 }  // namespace
 }  // namespace rankscan::replay::test

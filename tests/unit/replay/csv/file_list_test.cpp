@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "replay/csv/schema_draft.hpp"
 #include "replay/input/resolved_input.hpp"
 #include "unit/replay/csv/parsed_rows.hpp"
 #include "unit/replay/reconciliation/converted_files.hpp"
@@ -126,6 +127,13 @@ TEST_F(FileListTest, APathSegmentAgreesWithItsFilesColumn) {
   write_file("late/date=2031-03-15/data.csv", text);
   EXPECT_THAT(read_directory("late"), HasSubstr("directory"));
   EXPECT_EQ(parse_files(list_files({"late"}), make_schema(R"("date": "ignore")"), {}).error, "");
+}
+
+TEST_F(FileListTest, ADraftHasOnlyTheColumnsOfTheFileAndItsPath) {
+  write_file("out/account=B/data.csv", "symbol,side,quantity,Price ($)\nA,buy,1,2\n");
+  const Schema schema = parse_schema(draft_schema(list_files({"out"}), {}));
+  EXPECT_EQ(schema.columns.size(), 5);
+  EXPECT_EQ(read_directory("out", schema), "B/A buy 1 2");
 }
 
 TEST_F(FileListTest, OnlyTheFilesOfCommittedTransactionsAreRead) {

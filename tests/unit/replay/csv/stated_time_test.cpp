@@ -114,5 +114,15 @@ TEST(StatedTimeTest, OnlyAPlaceholderDateIsDropped) {
   }
 }
 
+TEST(StatedTimeTest, AZoneInTheDateOrInSeveralWordsIsNotMisread) {
+  const auto read_time = [](const TimeFields& fields) { return TimeParser({}).parse_fields(fields).value(); };
+  EXPECT_EQ(read_time({"2031-03-14T00:00:00+09:00", "10:00"}), parse_time("2031-03-14 10:00+09:00"));
+  EXPECT_EQ(read_time({"2031-03-14 ET", "10:00"}), parse_time("2031-03-14 10:00 ET"));
+  EXPECT_EQ(read_time({"2031-03-14T00:00:00Z", "10:00"}), parse_time("2031-03-14 10:00"));
+  for (const char* zone : {"West Asia Standard Time", "GMT Standard Time"}) {
+    EXPECT_NE(read_time({"2031-07-14", "10:00", zone}).zone_hash, 0) << zone;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay::test

@@ -321,6 +321,12 @@ TEST(CommentTest, OnlyARawLineIsAComment) {
   EXPECT_THAT(parse_rows(text, make_schema(R"("order": "keep")", R"("comment_prefix": "REM,")")), SizeIs(51));
 }
 
+TEST(CommentTest, ACommentIsTheHeaderOnlyIfNoOtherLineIs) {
+  const Schema schema = make_schema("", R"("comment_prefix": "#")");
+  EXPECT_EQ(describe_events("# symbol,side,price,quantity\n" + kEventHeader + "A,buy,1,2\n", schema), "A buy 1 2");
+  EXPECT_EQ(describe_events("# symbol,side,price,quantity\nA,buy,1,2\n", schema), "A buy 2 1");
+}
+
 TEST(CommentTest, CommentsWithAnyQuotesChangeNoRow) {
   const std::array<std::string, 6> pieces{"\"", ",", "\\", " ", "x", ",\"a\""};
   const std::array<std::string, 3> line_ends{"\n", "\r\n", "\r"};
