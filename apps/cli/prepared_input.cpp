@@ -162,8 +162,8 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, rep
   if (options.opening_path.empty()) return;
   const replay::Schema& schema = options.files.schema;
   const std::vector<replay::BookRow> books = replay::read_books_file(
-      options.opening_path,
-      {schema.symbol_case, schema.decimal_separator, schema.date_layout, options.ignored_opening_columns});
+      options.opening_path, {schema.symbol_case, schema.decimal_separator, schema.date_layout,
+                             options.ignored_opening_columns, schema.null_markers, schema.allows_missing_line_end});
   check_is_not_piped_closing_file(options, books);
   const std::string text = replay::format_books_file(books);
   config.opening_file = share_with_ranks(std::as_bytes(std::span(text)));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <functional>
 #include <iterator>
 #include <unordered_set>
 
@@ -16,6 +17,7 @@
 #include "replay/migration/legacy_books.hpp"
 #include "replay/reconciliation/amendment_history.hpp"
 #include "replay/schema/time_text.hpp"
+#include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -138,7 +140,8 @@ void visit_values(std::string_view line, const Visitor& visit_value) {
 
 class BookTableParser {
  public:
-  BookTableParser(const Table& table, const BooksFileOptions& options) : table_(table), options_(options) {
+  BookTableParser(const Table& table, const BooksFileOptions& options, bool is_closing_file)
+      : table_(table), options_(options), is_closing_file_(is_closing_file) {
     std::vector<std::string> unknown_columns;
     for (std::size_t field = 0; field < table.header.fields.size(); ++field) {
       const std::string& name = table.header.fields[field];
@@ -168,6 +171,16 @@ class BookTableParser {
   }
 
   [[nodiscard]] bool has_book_count() const { return fields_[kBookCountColumn].has_value(); }
+  [[nodiscard]] bool has_hashes() const { return fields_[kLastEventColumn].has_value(); }
+
+  // Whether the file's `last_line` is a book, and may end with a column that is read.
+  [[nodiscard]] bool ends_with_value(std::uint64_t last_line) const {
+    const std::vector<std::string>& names = table_.header.fields;
+    const std::size_t field_count =
+        std::find_if_not(names.rbegin(), names.rend(), std::mem_fn(&std::string::empty)).base() - names.begin();
+    return !table_.rows.empty() && table_.rows.back().line == last_line &&
+           std::ranges::count(fields_, std::optional(field_count - 1)) > 0;
+  }
 
   [[nodiscard]] std::vector<BookRow> parse_books(std::optional<char> decimal_separator) const {
     if (table_.rows.size() > kMaxBookCount) throw InputError(fmt::format("it has more than {} books", kMaxBookCount));
@@ -197,8 +210,8 @@ class BookTableParser {
         parse_values(row, std::span(numbers).subspan(books.size() * number_fields.size()), book);
         book.last_time = parse_optional_time(row, kLastTimeColumn);
         book.last_position_event_time = parse_position_time(row, book.last_time);
-        book.last_event_hash = parse_hash(row, kLastEventColumn, get_field(row, kLastEventColumn));
-        book.last_trade_hash = parse_hash(row, kLastTradeColumn, get_field(row, kLastTradeColumn));
+        book.last_event_hash = parse_hash(row, kLastEventColumn, get_value(row, kLastEventColumn));
+        book.last_trade_hash = parse_hash(row, kLastTradeColumn, get_value(row, kLastTradeColumn));
         book.reversal_ids = parse_reversal_ids(row);
         books.push_back(std::move(book));
       } catch (const InputError& error) {
@@ -213,6 +226,16 @@ class BookTableParser {
 
   [[nodiscard]] std::string_view get_field(const TableRow& row, std::size_t column) const {
     return fields_[column] ? std::string_view(row.fields[*fields_[column]]) : std::string_view();
+  }
+
+  // Empty if the field is null. A replay may have written any name.
+  [[nodiscard]] std::string_view get_value(const TableRow& row, Column column) const {
+    const std::string_view field = get_field(row, column);
+    const bool is_name = column <= kSymbolColumn;
+    if (is_name && (is_closing_file_ || has_book_count())) return field;
+    return is_null_value(field, is_closing_file_ ? std::span<const std::string>() : options_.null_markers, is_name)
+               ? ""
+               : field;
   }
 
   [[noreturn]] void throw_header_error(std::string_view predicate) const {
@@ -256,8 +279,8 @@ class BookTableParser {
   }
 
   [[nodiscard]] std::string parse_name(const TableRow& row) const {
-    const std::string account = unescape_csv_text(get_field(row, kAccountColumn));
-    const std::string symbol = unescape_csv_text(get_field(row, kSymbolColumn));
+    const std::string account = unescape_csv_text(get_value(row, kAccountColumn));
+    const std::string symbol = unescape_csv_text(get_value(row, kSymbolColumn));
     if (!is_valid_book_name({account, symbol})) {
       throw InputError(fmt::format("{} is empty, is not printable UTF-8, or has more than {} bytes",
                                    describe_book({account, symbol}), kMaxSymbolBytes));
@@ -279,8 +302,8 @@ class BookTableParser {
 
   // `numbers` begins with those of the row.
   void parse_values(const TableRow& row, std::span<const std::optional<TableNumber>> numbers, BookRow& book) const {
-    const std::string_view code = get_field(row, kCurrencyColumn);
-    std::optional<Currency> currency = is_empty_field(code) ? Currency() : parse_currency(code);
+    const std::string_view code = get_value(row, kCurrencyColumn);
+    std::optional<Currency> currency = code.empty() ? Currency() : parse_currency(code);
     if (!currency) throw_value_error(row, kCurrencyColumn, "a currency");
     auto number = numbers.begin();
     for (std::size_t index = 0; index < kStateSize; ++index) {
@@ -294,7 +317,7 @@ class BookTableParser {
   }
 
   [[nodiscard]] EventTime parse_optional_time(const TableRow& row, Column column) const {
-    const std::optional<EventTime> time = parse_book_time(get_field(row, column), options_.date_layout);
+    const std::optional<EventTime> time = parse_book_time(get_value(row, column), options_.date_layout);
     if (!time) throw_value_error(row, column, "a date or a time");
     return *time;
   }
@@ -319,7 +342,7 @@ class BookTableParser {
 
   [[nodiscard]] std::vector<std::uint64_t> parse_reversal_ids(const TableRow& row) const {
     std::vector<std::uint64_t> ids;
-    for (std::string_view text = get_field(row, kReversalsColumn); !text.empty();) {
+    for (std::string_view text = get_value(row, kReversalsColumn); !text.empty();) {
       const std::string_view word = text.substr(0, text.find(' '));
       text.remove_prefix(std::min(word.size() + 1, text.size()));
       if (const std::uint64_t id = parse_hash(row, kReversalsColumn, word); id != 0) add_reversal_ids(ids, {&id, 1});
@@ -329,6 +352,7 @@ class BookTableParser {
 
   const Table& table_;
   const BooksFileOptions& options_;
+  bool is_closing_file_;
   std::array<std::optional<std::size_t>, kColumnCount> fields_;
 };
 
@@ -344,6 +368,38 @@ std::optional<std::size_t> find_ambiguous_row(std::span<const BookRow> books) {
   return std::nullopt;
 }
 
+// Without what a transfer or an editor adds: a byte-order mark, and carriage returns.
+std::string remove_text_marks(std::string_view text) {
+  std::string result;
+  for (std::size_t index = text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0; index < text.size(); ++index) {
+    if (text[index] != '\r') {
+      result += text[index];
+    } else if (!text.substr(index).starts_with("\r\n")) {
+      result += '\n';
+    }
+  }
+  return result;
+}
+
+// For a file that may be a closing file, with decimal points, or be written with the decimal commas of the trade files.
+std::vector<BookRow> parse_with_either_separator(const BookTableParser& parser) {
+  const auto try_parse = [&](char separator) -> std::optional<std::vector<BookRow>> {
+    try {
+      return parser.parse_books(separator);
+    } catch (const InputError&) {
+      return std::nullopt;
+    }
+  };
+  std::optional<std::vector<BookRow>> with_point = try_parse('.');
+  if (!with_point) return parser.parse_books(',');
+  if (try_parse(',').value_or(*with_point) != *with_point) {
+    throw InputError(
+        "its numbers may have the decimal point of a closing file, or the separators of --decimal-separator comma; "
+        "write them without grouped digits, and append a 0 to one with decimals");
+  }
+  return std::move(*with_point);
+}
+
 std::vector<BookRow> parse_books_text(std::string_view text, const BooksFileOptions& options) {
   const std::optional<Table> table =
       parse_table(text, [](std::string_view name) { return find_column(name) != kColumnCount; });
@@ -351,11 +407,23 @@ std::vector<BookRow> parse_books_text(std::string_view text, const BooksFileOpti
     throw InputError(fmt::format("{}; expected the columns [account,]symbol,position[,cash][,fees]",
                                  text.empty() ? "the file is empty" : "no header was found"));
   }
-  const BookTableParser parser(*table, options);
-  const bool is_closing_file = is_closing_text(text);
-  std::vector<BookRow> books = parser.parse_books(is_closing_file ? '.' : options.decimal_separator);
-  // The first digit of a count can fit the rows before it.
-  if (count_closing_values(text) > kStateSize && !text.ends_with('\n')) {
+  const bool has_marks = text.starts_with(kByteOrderMark) || text.find('\r') != std::string_view::npos;
+  const std::string unmarked_text = has_marks ? remove_text_marks(text) : "";
+  const std::string_view plain_text = has_marks ? unmarked_text : text;
+  const bool is_closing_file = is_closing_text(plain_text);
+  const BookTableParser parser(*table, options, is_closing_file);
+  const bool is_counted_closing_file = is_closing_file && parser.has_book_count();
+  const bool may_have_points =
+      options.decimal_separator == ',' && table->delimiter == ',' && (is_closing_file || parser.has_hashes());
+  std::vector<BookRow> books = is_counted_closing_file ? parser.parse_books('.')
+                               : may_have_points
+                                   ? parse_with_either_separator(parser)
+                                   : parser.parse_books(is_closing_file ? '.' : options.decimal_separator);
+  // The first digit of a count can fit the rows before it. A quote or a delimiter ends a value as a line end does.
+  if (!plain_text.ends_with('\n') &&
+      (count_closing_values(plain_text) > kStateSize ||
+       (!options.allows_missing_line_end && !text.ends_with('"') && !text.ends_with(table->delimiter) &&
+        parser.ends_with_value(std::ranges::count(plain_text, '\n') + 1)))) {
     throw InputError("its last line has no line end, so it may be truncated; copy it again, or add the line end");
   }
   if (parser.has_book_count()) return books;

@@ -24,6 +24,8 @@ struct BooksFileOptions {
   std::optional<char> decimal_separator{};  // It does not apply to a file that is as a replay has written it.
   std::optional<DateLayout> date_layout{};
   std::vector<std::string> ignored_columns{};
+  std::vector<std::string> null_markers{};
+  bool allows_missing_line_end = false;
 };
 
 // The names are distinct. The formatting may vary as that of a trade file may, but each column must be known or

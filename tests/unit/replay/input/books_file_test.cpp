@@ -1,6 +1,7 @@
 #include "replay/input/books_file.hpp"
 
 #include <limits>
+#include <regex>
 
 #include "replay/reconciliation/book_history.hpp"
 #include "replay/schema/time_text.hpp"
@@ -159,11 +160,48 @@ TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
   for (const auto& [text, thousandths] :
        std::vector<std::pair<std::string, std::int64_t>>{{"Symbol,Position\nA,1.500\n", 1'500'000},
                                                          {"Symbol,Position\nA,\"1,500\"\n", 1'500},
-                                                         {"symbol,position,cash,fees\nA,1.500,0,0", 1'500'000},
-                                                         {"symbol,position,cash,fees\nA,1.501,0,0\n", 1'501}}) {
+                                                         {"symbol,position,cash,fees\nA,1.500,0,0\n", 1'500'000},
+                                                         {"symbol,position,cash,fees\nA,1.51,0,0\n", 1'510}}) {
     EXPECT_THAT(parse_books(text, {.decimal_separator = ','}),
                 ElementsAre(make_written_row({thousandths * kQuantityScale / 1000, 0, 0})))
         << text;
+  }
+}
+
+TEST(BooksFileTest, AClosingFileKeepsItsDecimalPointOrIsRefused) {
+  const BooksFileOptions options{.decimal_separator = ','};
+  const std::vector<BookRow> books{{"A", {112'500'000, 0, 0}}};
+  const std::string text = format_books_file(books);
+  for (const std::string& copy : {"\uFEFF" + text, std::regex_replace(text, std::regex("\n"), "\r\n"),
+                                  std::regex_replace(text, std::regex("\n"), "\r")}) {
+    EXPECT_TRUE(parse_books(copy, options) == books) << copy;
+  }
+  for (const std::string& copy : {"Books\n" + text, std::string("symbol,position,cash,fees\nA,1.125,0,0\n")}) {
+    EXPECT_THAT([&] { parse_books(copy, options); }, throws_input_error("may have the decimal point")) << copy;
+  }
+}
+
+TEST(BooksFileTest, ANullMarkerIsNoValue) {
+  for (const char* const marker : {"NULL", "None", "NaN", "?"}) {
+    const BooksFileOptions options{.null_markers = {"?"}};
+    EXPECT_THAT(
+        parse_books(fmt::format("symbol,position,currency,last_time,last_event\nA,0,{0},{0},{0}\n", marker), options),
+        ElementsAre(make_written_row({})));
+    EXPECT_THAT([&] { parse_books(fmt::format("account,symbol,position\nX,A,1\n{},A,5\n", marker), options); },
+                throws_input_error("some rows have an account"));
+    EXPECT_THAT([&] { parse_books(fmt::format("symbol,position\n{},5\n", marker), options); },
+                throws_input_error("is empty"));
+  }
+}
+
+TEST(BooksFileTest, ALastValueWithoutALineEndMayBeTruncated) {
+  for (const char* const text : {"symbol,position\nA,25", "symbol,position,\r\nA,25"}) {
+    EXPECT_THAT([&] { parse_books(text); }, throws_input_error("no line end")) << text;
+    EXPECT_EQ(parse_books(text, {.allows_missing_line_end = true}).size(), 1U);
+  }
+  for (const char* const text :
+       {"symbol,position", "symbol,position,note\nA,25,x", "symbol,position\nA,25\n\nEnd of report"}) {
+    EXPECT_NO_THROW(parse_books(text, {.ignored_columns = {"note"}})) << text;
   }
 }
 
