@@ -5,25 +5,41 @@
 #include "replay/input/input_error.hpp"
 #include "replay/migration/legacy_amounts.hpp"
 #include "replay/reconciliation/opening_check.hpp"
+#include "replay/reconciliation/stored_declarations.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+template <typename Function>
+auto call_with_opening_name(const std::string& opening_name, const Function& check) try {
+  return check();
+} catch (const InputError& error) {
+  if (opening_name.empty()) throw;
+  throw InputError(fmt::format("--opening {}: {}", opening_name, error.what()));
+}
+
+}  // namespace
+
+EventCheck check_input_metadata(EventSource& source, const Schema& schema, const std::string& opening_name) {
+  const InputMetadata metadata = source.get_reader().read_metadata();
+  check_stored_declarations(schema, metadata);
+  std::optional<EventSearch> search = call_with_opening_name(
+      opening_name, [&] { return check_opening_books(source.read_opening_rows(), metadata, schema); });
+  check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
+  if (!search) return {};
+  return [search = std::move(*search), opening_name](EventReader& reader, EventRange events) {
+    call_with_opening_name(opening_name, [&] {
+      reader.copy_batches(events, std::bind_front(&EventSearch::check_batch, &search),
+                          std::bind_front(&EventSearch::may_repeat_event, &search));
+    });
+  };
+}
 
 bool check_input_against_books(EventSource& source, const Schema& schema, const std::string& opening_name,
                                EventRange events) {
-  const InputMetadata metadata = source.get_reader().read_metadata();
-  bool needs_events = false;
-  try {
-    check_opening_books(source.read_opening_rows(), metadata, schema,
-                        [&](const BatchSink& sink, const EventFilter& filter) {
-                          needs_events = true;
-                          source.get_reader().copy_batches(events, sink, filter);
-                        });
-  } catch (const InputError& error) {
-    if (opening_name.empty()) throw;
-    throw InputError(fmt::format("--opening {}: {}", opening_name, error.what()));
-  }
-  check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
-  return needs_events;
+  const EventCheck check_events = check_input_metadata(source, schema, opening_name);
+  if (check_events) check_events(source.get_reader(), events);
+  return static_cast<bool>(check_events);
 }
 
 }  // namespace rankscan::replay

@@ -29,10 +29,6 @@ bool has_undeclared_time_beside_date(const ColumnBinding& binding, const Schema&
 
 // The account is null in a file that lacks the ignored account column.
 bool has_netted_accounts(const ColumnBinding& binding, const Schema& schema) {
-  const auto is_ignored_account = [](const ColumnDeclaration& column) {
-    const std::optional<DocumentedName> name = find_documented_name(column.name);
-    return column.roles.contains(Role::kIgnore) && name && name->role == Role::kAccount;
-  };
   return binding.netted_account_column != kNoColumn ||
          (binding.get_columns(Role::kAccount).empty() && std::ranges::any_of(schema.columns, is_ignored_account));
 }

@@ -7,6 +7,7 @@
 
 #include "replay/migration/legacy_amounts.hpp"
 #include "replay/reconciliation/override_scope.hpp"
+#include "replay/reconciliation/stored_declarations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -84,6 +85,13 @@ void ReconciledInput::describe_input(CheckedEvents events) {
   events.history.reveals_repetitions &=
       counts.cancellation_count + counts.correction_count + counts.reversal_count == 0;
   store_input_history(events.history, metadata);
+  std::vector<const InputMetadata*> stored_inputs;
+  for (const PlannedFile& file : plan.files) {
+    if (file.stored) stored_inputs.push_back(&file.stored->description.metadata);
+  }
+  const bool has_text_files = stored_inputs.empty() || stored_inputs.size() < plan.files.size();
+  store_declarations(plan.schema, has_text_files, stored_inputs, metadata);
+  check_stored_declarations(plan.schema, metadata);
   if (const StoredFile* const first = plan.files.empty() ? nullptr : plan.files[0].stored.get()) {
     const EventSummary& stored_summary = first->description.summary;
     const InputMetadata& stored_metadata = first->description.metadata;

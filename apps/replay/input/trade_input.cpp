@@ -12,6 +12,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/migration/legacy_shards.hpp"
+#include "replay/migration/legacy_trade_file.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
@@ -22,6 +23,14 @@ std::string read_file_start(const std::filesystem::path& path) {
   const bool is_regular = std::filesystem::is_regular_file(path);
   start.resize(is_regular ? File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))) : 0);
   return start;
+}
+
+// `path` is a valid stored input.
+bool is_legacy_input(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) return std::filesystem::exists(get_manifest_path(path));
+  FormatPrefix format = TradeFileHeader().format;
+  static_cast<void>(File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(&format, 1))));
+  return format.version <= LegacyTradeFileHeader().format.version;
 }
 
 struct EncodedInput {
@@ -150,6 +159,12 @@ EventSummary check_stored_input(const TradeInput& input) {
   }
   check_event_count(summary.event_count, input.expected_event_count);
   reader->check_fingerprint();
+  if (is_legacy_input(path)) {
+    input.on_notice(fmt::format(
+        "warning: release 0.3 or earlier has converted {}. It skipped unknown columns, which may mark cancellations or "
+        "name accounts, and the events cannot show that; convert the CSV files again",
+        path));
+  }
   return summary;
 }
 

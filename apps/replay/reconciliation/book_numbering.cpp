@@ -10,6 +10,7 @@
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/reconciliation/key_folding.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -41,6 +42,14 @@ std::string remove_number_format(std::string_view text) {
   return result;
 }
 
+// "A 2031-04-18T00:00:00.000 55" becomes "A 2031-04-18 55".
+std::string remove_midnights(std::string text) {
+  for (std::size_t index = 1; index < text.size(); ++index) {
+    if (is_digit(text[index - 1])) text.erase(index, count_midnight_bytes(std::string_view(text).substr(index)));
+  }
+  return text;
+}
+
 // Removes those that follow a semicolon.
 std::string remove_inner_apostrophes(std::string text) {
   for (std::size_t index = text.find(";'"); index != std::string::npos; index = text.find(";'", index)) {
@@ -50,10 +59,11 @@ std::string remove_inner_apostrophes(std::string text) {
 }
 
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
-// leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period. Apostrophes after a
-// semicolon count as leading, because a spreadsheet may begin a cell there.
+// leading zeros, apostrophes and number signs, zeros at the end of a fraction, a date's midnight and a final period.
+// Apostrophes after a semicolon count as leading, because a spreadsheet may begin a cell there.
 std::string fold_spelling(std::string_view text) {
-  std::string spelling = remove_inner_apostrophes(remove_fraction_zeros(fold_unicode(remove_number_format(text))));
+  std::string spelling =
+      remove_inner_apostrophes(remove_fraction_zeros(fold_unicode(remove_midnights(remove_number_format(text)))));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of("0'#"));
 }
@@ -95,7 +105,7 @@ std::string_view describe_difference(std::string_view name, std::string_view ear
            "one book: add another ' after that semicolon in the opening file. Otherwise, spell both alike";
   }
   return "its Unicode form or case, leading or trailing zeros, a leading ' or #, a ' after a semicolon, a number "
-         "format, or a final period; spell both alike";
+         "format, the time 00:00, or a final period; spell both alike";
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {

@@ -13,6 +13,13 @@ namespace {
 
 bool may_have_exponent(std::string_view part) noexcept { return part.size() >= 2 && part[1] == '.'; }
 
+constexpr std::size_t kDateBytes = 10;
+
+bool is_date_at_midnight(std::string_view part) noexcept {
+  return part.size() > kDateBytes + 3 && part[kDateBytes + 3] == ':' &&
+         kDateBytes + count_midnight_bytes(part.substr(kDateBytes)) == part.size();
+}
+
 // Java and Spark write the double 12345670 as "1.234567E7". Returns the number of zeros that follow the digits.
 std::size_t remove_exponent(std::string_view& part) {
   if (!may_have_exponent(part)) return 0;
@@ -38,6 +45,7 @@ constexpr auto kFoldedTerms = [] {
 }();
 
 std::uint64_t fold_part(std::string_view part) noexcept {
+  if (is_date_at_midnight(part)) part = part.substr(0, kDateBytes);
   const std::size_t zero_count = remove_exponent(part);
   std::uint64_t hash = hash_numeral(part, 0, [](unsigned char byte) { return kFoldedTerms[byte]; });
   for (std::size_t index = 0; index < zero_count; ++index) hash = multiply_add(hash, 10, 0);
@@ -48,12 +56,19 @@ std::uint64_t fold_part(std::string_view part) noexcept {
 bool is_folding_affine(const TextPattern& pattern) {
   std::string buffer;
   for (std::string_view key = pattern.format_text(0, buffer); !key.empty();) {
-    if (may_have_exponent(take_key_part(key))) return false;
+    const std::string_view part = take_key_part(key);
+    if (may_have_exponent(part) || is_date_at_midnight(part)) return false;
   }
   return true;
 }
 
 }  // namespace
+
+std::size_t count_midnight_bytes(std::string_view text) noexcept {
+  if (!text.starts_with("T00:00") && !text.starts_with(" 00:00")) return 0;
+  const std::size_t end = std::min(text.find_first_not_of("0:.+Z", 1), text.size());
+  return end == text.size() || text[end] == ' ' ? end : 0;
+}
 
 std::string_view take_key_part(std::string_view& key) noexcept {
   const std::string_view part = key.substr(0, key.find(kKeySeparator));

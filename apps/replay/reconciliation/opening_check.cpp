@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -19,48 +18,20 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::int64_t kMaxZoneOffsetNs = 14 * kHourNs;
-
-// Another delivery of a night may round its times, or add or omit their zone. Such times may be equal.
-TimeRelation compare_deliveries(const EventTime& first_time, const EventTime& opening_time) {
-  const TimeRelation relation = compare_times(first_time, opening_time);
-  if (relation != TimeRelation::kLater || first_time.is_date() || opening_time.is_date() || first_time.is_ambiguous() ||
-      opening_time.is_ambiguous()) {
-    return relation;
-  }
-  const std::int64_t tolerance_ns = std::max(first_time.precision_ns, opening_time.precision_ns) +
-                                    (first_time.base != opening_time.base ? kMaxZoneOffsetNs : 0);
-  return first_time.nanoseconds - tolerance_ns < opening_time.nanoseconds ? TimeRelation::kEqual : relation;
-}
-
 class OpeningChecker {
  public:
-  OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
-                 const BatchSource& read_batches)
-      : opening_(opening),
-        input_(input),
-        schema_(schema),
-        read_batches_(read_batches),
-        history_(load_input_history(input)) {}
+  OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema)
+      : opening_(opening), input_(input), schema_(schema), history_(load_input_history(input)) {}
 
-  void check_books() {
+  std::optional<EventSearch> check_books() {
     match_names();
     if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_input();
     for (const auto& [book, history] : history_.books) check_continuation(book, history);
-    if (!searched_books_.empty()) {
-      read_batches_(std::bind_front(&OpeningChecker::check_repeated_events, this),
-                    std::bind_front(&OpeningChecker::may_repeat_event, this));
-    }
     check_amounts();
+    return std::move(search_);
   }
 
  private:
-  // What the events of a book are compared with.
-  struct SearchedBook {
-    std::uint64_t last_trade_hash = 0;       // Or 0.
-    std::optional<std::uint64_t> name_hash;  // Set if the times do not exclude the events of BookRow::last_event_hash.
-  };
-
   void match_names() {
     std::vector<std::string> names;
     std::ranges::transform(opening_, std::back_inserter(names), &BookRow::name);
@@ -120,8 +91,8 @@ class OpeningChecker {
         has_dates ? compare_deliveries(history.times.first, row->last_time) : TimeRelation::kLater;
     // An equal time may be that of the day's next batch, or of another delivery. The hashes of the last events can
     // reveal the latter if the times have one form, but cannot exclude it, so a next batch needs an option.
-    const bool has_hashes = read_batches_ && row->last_event_hash != 0 && row->last_event_hash < kInputHashMark &&
-                            history.first_event_hash != 0;
+    const bool has_hashes =
+        row->last_event_hash != 0 && row->last_event_hash < kInputHashMark && history.first_event_hash != 0;
     const bool has_comparable_hashes =
         has_hashes && relation == TimeRelation::kEqual && history.times.first.nanoseconds == row->last_time.nanoseconds;
     const bool keeps_duplicates = schema_.duplicate_policy == DuplicatePolicy::kKeep;
@@ -130,11 +101,11 @@ class OpeningChecker {
       refuse_overlap(book, history.times.first, has_comparable_hashes);
     }
     if (!keeps_duplicates && has_hashes && relation != TimeRelation::kLater) {
-      add_searched_book(book).name_hash = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
+      get_search().add_last_events(book, *row);
     }
-    if (!keeps_duplicates && read_batches_ && row->last_trade_hash != 0 && !input_.key_column_names.empty() &&
+    if (!keeps_duplicates && row->last_trade_hash != 0 && !input_.key_column_names.empty() &&
         history.last_event_hash >> 32U != 0) {
-      add_searched_book(book).last_trade_hash = row->last_trade_hash;
+      get_search().add_last_trade(book, *row);
     }
     check_conflicts(book, history, checks_order ? OrderCheck::kTimes : OrderCheck::kNone);
     if (!has_dates) check_undated_continuation(book, history);
@@ -144,10 +115,7 @@ class OpeningChecker {
     }
   }
 
-  SearchedBook& add_searched_book(std::uint32_t book) {
-    searched_books_.resize(input_.book_names.size());
-    return searched_books_[book];
-  }
+  EventSearch& get_search() { return search_ ? *search_ : search_.emplace(input_); }
 
   [[noreturn]] void refuse_overlap(std::uint32_t book, const EventTime& first_time, bool may_keep_duplicates) const {
     throw InputError(
@@ -248,51 +216,6 @@ class OpeningChecker {
         describe_input_book(book), has_date(history.times.first) ? "earlier events" : "trades"));
   }
 
-  [[nodiscard]] bool may_repeat_event(std::span<const Event> events) const {
-    return std::ranges::any_of(events, [&](const Event& event) {
-      const SearchedBook& book = searched_books_[event.book];
-      return book.name_hash || (book.last_trade_hash != 0 && hash_trade_values(event) == book.last_trade_hash >> 32U);
-    });
-  }
-
-  // Another delivery of a book's last rows has its last trade or its last event.
-  void check_repeated_events(const EventBatch& batch) const {
-    const EventAnnotations& annotations = batch.annotations;
-    for (std::size_t index = 0; index < batch.events.size(); ++index) {
-      const Event& event = batch.events[index];
-      if (!may_repeat_event({&event, 1})) continue;
-      const SearchedBook& book = searched_books_[event.book];
-      const SourceRow source = annotations.source_rows.empty() ? SourceRow() : annotations.source_rows[index];
-      if (book.name_hash && is_last_event(batch, index, *book.name_hash)) {
-        refuse_row(source, fmt::format("{} already has this event, so it would be applied twice; open with the books "
-                                       "before these trades, or pass --duplicates keep if the event applies again",
-                                       describe_input_book(event.book)));
-      }
-      if (book.last_trade_hash != 0 && !annotations.keys.empty() &&
-          hash_keyed_trade(event, annotations.keys[index]) == book.last_trade_hash) {
-        refuse_row(
-            source,
-            fmt::format("the trade has the key, the quantity and the price of the last trade of {}, so it may be "
-                        "applied twice; remove the rows of the earlier night. If keys restart each day, declare "
-                        "the date as a part of the key, or pass --duplicates keep",
-                        describe_input_book(event.book)));
-      }
-    }
-  }
-
-  [[nodiscard]] bool is_last_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash) const {
-    const Event& event = batch.events[index];
-    const BookRow& row = *opening_rows_[event.book];
-    const EventTime time = batch.annotations.times.empty() ? EventTime() : batch.annotations.times[index];
-    if (has_date(time) && compare_deliveries(time, row.last_time) == TimeRelation::kLater) return false;
-    const auto is_last = [&](std::uint32_t hash) {
-      return hash == static_cast<std::uint32_t>(row.last_event_hash) || hash == row.last_event_hash >> 32U;
-    };
-    // The earlier delivery may have had no keys. One of an earlier format version has no time for each event either.
-    return is_last(hash_final_event(batch, index, name_hash)) || is_last(hash_final_event(event, {}, "", name_hash)) ||
-           is_last(hash_final_event(event, time, "", name_hash));
-  }
-
   void check_amounts() const {
     std::optional<std::tuple<std::uint32_t, std::uint64_t, std::uint32_t>>
         earliest;  // The file, the line and the book.
@@ -319,17 +242,16 @@ class OpeningChecker {
   std::span<const BookRow> opening_;
   const InputMetadata& input_;
   const Schema& schema_;
-  const BatchSource& read_batches_;
   InputHistory history_;
   std::vector<const BookRow*> opening_rows_;  // By the input's book. Null for a new one.
-  std::vector<SearchedBook> searched_books_;  // By the input's book, or empty if no event needs to be read.
+  std::optional<EventSearch> search_;
 };
 
 }  // namespace
 
-void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
-                         const BatchSource& read_batches) try {
-  OpeningChecker(opening, input, schema, read_batches).check_books();
+std::optional<EventSearch> check_opening_books(std::span<const BookRow> opening, const InputMetadata& input,
+                                               const Schema& schema) try {
+  return OpeningChecker(opening, input, schema).check_books();
 } catch (const InputError& error) {
   throw InputError(append_override_scopes(error.what()));
 }

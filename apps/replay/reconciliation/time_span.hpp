@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "rankscan/affine.hpp"
+#include "replay/schema/calendar.hpp"
 #include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
@@ -22,6 +23,19 @@ namespace rankscan::replay {
   const Int128 distance = Int128{left.nanoseconds} - right.nanoseconds;
   return left.precision_ns != right.precision_ns && !left.is_date() && !right.is_date() &&
          std::max(distance, -distance) < std::max(left.precision_ns, right.precision_ns);
+}
+
+// Another delivery of a night may round its times, or add or omit their zone. Such times may be equal.
+[[nodiscard]] inline TimeRelation compare_deliveries(const EventTime& first_time, const EventTime& opening_time) {
+  constexpr std::int64_t kMaxZoneOffsetNs = 14 * kHourNs;
+  const TimeRelation relation = compare_times(first_time, opening_time);
+  if (relation != TimeRelation::kLater || first_time.is_date() || opening_time.is_date() || first_time.is_ambiguous() ||
+      opening_time.is_ambiguous()) {
+    return relation;
+  }
+  const std::int64_t tolerance_ns = std::max(first_time.precision_ns, opening_time.precision_ns) +
+                                    (first_time.base != opening_time.base ? kMaxZoneOffsetNs : 0);
+  return first_time.nanoseconds - tolerance_ns < opening_time.nanoseconds ? TimeRelation::kEqual : relation;
 }
 
 // A time on a day replaces that day's date, which would equal every other time of the day.

@@ -151,6 +151,11 @@ std::vector<std::string> complete_documented_codes(std::string_view prefix) {
 
 std::string_view get_role_name(Role role) { return std::ranges::find(kRoles, role, &RoleNames::role)->name; }
 
+bool is_ignored_account(const ColumnDeclaration& column) {
+  const std::optional<DocumentedName> name = find_documented_name(column.name);
+  return column.roles.contains(Role::kIgnore) && name && name->role == Role::kAccount;
+}
+
 std::string_view get_action_name(RowAction action) {
   return std::ranges::find(kActions, action, &ActionNames::action)->name;
 }

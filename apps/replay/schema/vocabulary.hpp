@@ -33,6 +33,8 @@ struct DocumentedName {
 
 // The words of a schema file.
 [[nodiscard]] std::string_view get_role_name(Role role);
+// Whether the column is ignored, and has a documented name of an account.
+[[nodiscard]] bool is_ignored_account(const ColumnDeclaration& column);
 [[nodiscard]] std::string_view get_action_name(RowAction action);
 [[nodiscard]] std::string_view get_side_name(const SideMeaning& side);
 [[nodiscard]] std::map<std::string_view, char> get_separator_names();

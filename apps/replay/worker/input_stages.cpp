@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+#include <optional>
 #include <utility>
 
 #include "rankscan/builtin_operators.hpp"
@@ -11,7 +13,6 @@
 #include "replay/input/books_file.hpp"
 #include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input_check.hpp"
 #include "replay/migration/shard_import.hpp"
 
 namespace rankscan::replay {
@@ -106,7 +107,7 @@ IngestedInput InputStages::ingest_files(bool has_other_launchers) {
   };
   options.accept_input = [this](const IngestedInput& input) {
     try {
-      return !check_range(std::make_shared<const IngestedInput>(input), {}, {});
+      return !check_metadata(std::make_shared<const IngestedInput>(input));
     } catch (const std::runtime_error&) {
       return false;  // The stage `check` meets it again, and reports it on all ranks.
     }
@@ -167,21 +168,29 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
   return result;
 }
 
-bool InputStages::check_range(const std::shared_ptr<const IngestedInput>& input, EventRange events,
-                              const std::stop_token& stop_token) const {
+EventCheck InputStages::check_metadata(const std::shared_ptr<const IngestedInput>& input) const {
   check_event_count(input->summary.event_count, trade_input_.expected_event_count);
   InputConfig input_config = config_.input;
   input_config.event_set = input;
-  EventSource source(input_config, stop_token);
-  return check_input_against_books(source, trade_input_.schema, config_.opening_name, events);
+  EventSource source(input_config);
+  return check_input_metadata(source, trade_input_.schema, config_.opening_name);
 }
 
-// Most inputs need only the first stage, which reads no event.
+// The first stage reads no event. Each process reads the opening books once, for all its tasks.
 void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input) {
+  std::mutex mutex;
+  std::optional<EventCheck> event_check;
+  const auto get_event_check = [&]() -> const EventCheck& {
+    const std::scoped_lock lock(mutex);
+    return event_check ? *event_check : event_check.emplace(check_metadata(input));
+  };
   const auto check_ranges = [&](const char* stage, const Partition& ranges) {
     const auto run_task = [&](const TaskContext& context) {
-      const bool needs_events = check_range(input, ranges.get_range(context.task_index, 0), context.stop_token);
-      return std::vector<std::byte>(needs_events ? 1 : 0);
+      const EventCheck& check_range = get_event_check();
+      if (!check_range) return std::vector<std::byte>();
+      EventSetReader reader(input, context.stop_token);
+      check_range(reader, ranges.get_range(context.task_index, 0));
+      return std::vector<std::byte>(1);
     };
     TaskOptions options = callbacks_;
     options.stage = stage;

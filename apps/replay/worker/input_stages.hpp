@@ -7,6 +7,7 @@
 #include "rankscan/data_set.hpp"
 #include "replay/config.hpp"
 #include "replay/ingest/ingest.hpp"
+#include "replay/input_check.hpp"
 #include "replay/worker/job_plan.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
@@ -34,9 +35,7 @@ class InputStages {
   [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input,
                                                std::uint64_t step_count);
   [[nodiscard]] IngestOptions make_ingest_options(const std::string& directory) const;
-  // Returns whether the check needs all events, of which it has read those in `events`.
-  [[nodiscard]] bool check_range(const std::shared_ptr<const IngestedInput>& input, EventRange events,
-                                 const std::stop_token& stop_token) const;
+  [[nodiscard]] EventCheck check_metadata(const std::shared_ptr<const IngestedInput>& input) const;
   void check_events(const std::shared_ptr<const IngestedInput>& input);
 
   Communicator& communicator_;

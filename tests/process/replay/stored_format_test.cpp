@@ -132,6 +132,14 @@ TEST(StoredFormats, ALastDayIsNotAppliedAgainToTheClosingBooksOfAnEarlierInput) 
   }
 }
 
+TEST(StoredFormats, OnlyAnInputOfAConverterThatSkippedColumnsGetsAWarning) {
+  for (const std::string name : {"0.1.0/trades.bin", "0.3.0/trades-7.bin", "0.3.0/shards-7", "0.4.0/trades.bin"}) {
+    const ProcessResult result = run_rankscan("replay -n 2", {"--trades", get_stored_path(name.c_str())});
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.standard_error.find("convert the CSV files again") != std::string::npos, name < "0.4") << result;
+  }
+}
+
 TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
   for (const std::string rank_count : {"2", "1", "3"}) {
     EXPECT_EQ(

@@ -27,8 +27,7 @@ std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, co
 auto open_night(const std::vector<BookRow>& opening, const std::vector<std::string>& texts, const Schema& schema = {}) {
   return [=] {
     const ConvertedFiles files = convert_files(texts, schema);
-    check_opening_books(opening, files.metadata, schema,
-                        [&](const BatchSink& sink, const EventFilter&) { sink(files.batch); });
+    if (const auto search = check_opening_books(opening, files.metadata, schema)) search->check_batch(files.batch);
   };
 }
 

@@ -188,6 +188,21 @@ TEST(BookValues, AFileWithoutTheIgnoredAccountColumnIsAnotherAccount) {
   EXPECT_EQ(convert_events({header + ",2031-03-14,A,split,3,\n", second}, schema).size(), 3);
 }
 
+TEST(BookValues, ADateAtMidnightIsAnotherSpellingOfTheDateInANameOrAKey) {
+  Schema schema;
+  schema.declare_column("day", Role::kKey);
+  schema.declare_column("id", Role::kKey);
+  const auto make_text = [](std::string_view day) {
+    return fmt::format("day,id,{}{},7,A,buy,1,5\n", kUntimedHeader, day);
+  };
+  for (const char* const date : {"2031-04-18T00:00:00.000000", "2031-04-18 00:00:00", "2031-04-18T00:00:00.000Z"}) {
+    expect_refusal({fmt::format("{}A 2031-04-18 55,buy,1,5\nA {} 55,buy,2,5\n", kUntimedHeader, date)},
+                   "the time 00:00");
+    expect_refusal({make_text("2031-04-18"), make_text(date)}, "two spellings of one", schema);
+  }
+  EXPECT_EQ(convert_events({make_text("2031-04-18"), make_text("2031-04-18 00:00:01")}, schema).size(), 2);
+}
+
 TEST(BookValues, EnforcesTheLimitOfBooks) {
   std::string text = kUntimedHeader;
   for (std::size_t book = 0; book < kMaxBookCount; ++book) text += fmt::format("S{},buy,1,1\n", book);

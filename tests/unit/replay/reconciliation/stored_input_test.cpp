@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "replay/reconciliation/stored_declarations.hpp"
 #include "unit/replay/reconciliation/converted_files.hpp"
 
 namespace rankscan::replay::test {
@@ -122,6 +123,26 @@ TEST(StoredInput, KeptColumnsAreMatchedByName) {
   EXPECT_EQ(batch.annotations.kept_columns.at(0)[1], "late");
   EXPECT_EQ(batch.annotations.kept_columns.at(1)[0], "north");
   EXPECT_EQ(batch.annotations.kept_columns.at(1)[1], "");
+}
+
+TEST(StoredInput, RefusesADeclarationThatItsConversionLacked) {
+  const std::string text = "account,symbol,side,quantity,price,cost\nX,A,buy,1,2,3\n";
+  Schema schema;
+  schema.declare_column("cost", Role::kIgnore);
+  const std::string stored = store_files({store_files({text}, schema)});
+  EXPECT_EQ(convert_events({stored}, schema).size(), 1);
+  Schema with_fees;
+  with_fees.declare_column("cost", Role::kFee);
+  expect_refusal({stored}, "already converted without this declaration of column \"cost\"", with_fees);
+  expect_refusal({stored}, "without opposite_cancellations", {.has_opposite_cancellations = true});
+  schema.declare_column("account", Role::kIgnore);
+  expect_refusal({stored}, "column \"account\"", schema);
+  EXPECT_THAT(
+      [&] {
+        check_stored_declarations(schema, {.book_names = {"X\x1F"
+                                                          "A"}});
+      },
+      is_refused_with("--ignore-column"));
 }
 
 TEST(StoredInput, RefusesOptionsThatItCannotObey) {
