@@ -41,5 +41,5 @@ reversal was exempt from the order, since some feeds repeat the trade's time the
 would then apply twice, so it is exempt only if it equals the declared original time.
 
 ## What no check can see
-Keys are not compared across nights. A night without dates that repeats only a middle part of the previous one passes, and so does a
-reversal against a handwritten opening file that omits a split.
+A closing file has [few keys](what-a-closing-file-can-show.md), so a night that repeats only a middle part of the previous one under later
+times passes.
