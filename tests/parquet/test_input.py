@@ -133,7 +133,8 @@ class ParquetInputTest(unittest.TestCase):
         schema.write_text('{"columns": {"amount": "amount"}}')
         for quantity, price in [(3, "0.1"), (700000, "128.08")]:
             table = make_row(quantity=[quantity], price=[float(price)], amount=[quantity * float(price)])
-            self.assertEqual(self.replay_table(table, "--schema", schema), {"A": (quantity, -quantity * Decimal(price))})
+            self.assertEqual(self.replay_table(table, "--schema", schema),
+                             {"A": (quantity, -quantity * Decimal(price))})
 
     def test_no_row_is_a_comment_or_a_footer(self):
         schema = self.directory / "schema.json"

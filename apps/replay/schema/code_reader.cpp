@@ -71,8 +71,7 @@ const Code* find_declared_code(std::string_view value, const std::vector<Code>& 
 
 bool matches_filter(std::string_view value, const BoundColumn& column, const Schema& schema, bool is_excluding) {
   return std::ranges::any_of(column.filters, [&](const RowFilter& filter) {
-    return filter.is_excluding == is_excluding &&
-           compare_field(value, filter.value, column, schema) == ValueRelation::kEqual;
+    return filter.is_excluding == is_excluding && is_equal_field(value, filter.value, column, schema);
   });
 }
 

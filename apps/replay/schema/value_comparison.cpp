@@ -79,7 +79,8 @@ bool may_be_rounded_from(const LongNumber& rounded, const LongNumber& exact, std
 }
 
 bool may_be_same_number(std::string_view field, std::string_view value) {
-  const bool has_exponent = field.find_first_of("eE") != std::string_view::npos;
+  if (std::ranges::any_of(field, [](char byte) { return is_letter(byte) && to_upper(byte) != 'E'; })) return false;
+  const bool has_exponent = std::ranges::any_of(field, is_letter);
   for (const char value_separator : {'.', ','}) {
     const std::optional<LongNumber> exact = parse_long_number(value, value_separator);
     for (const char separator : {'.', ','}) {
@@ -115,9 +116,8 @@ bool may_be_same_date(std::string_view field, std::string_view value, const Boun
                                                              : get_local_day(date) == get_local_day(field_date);
 }
 
-ValueRelation compare_letters(std::string_view field, std::string_view value) {
-  if (equals_in_any_case(field, value)) return ValueRelation::kEqual;
-  if (is_ascii(field) && is_ascii(value)) return ValueRelation::kDifferent;
+bool has_similar_letters(std::string_view field, std::string_view value) {
+  if (is_ascii(field) && is_ascii(value)) return false;
   const std::string left(field);
   const std::string right(value);
   // In another encoding, only the ASCII bytes can be compared.
@@ -127,12 +127,9 @@ ValueRelation compare_letters(std::string_view field, std::string_view value) {
       std::erase_if(text, [](char byte) { return !is_ascii({&byte, 1}); });
       return text;
     };
-    return !is_ascii(left) && !is_ascii(right) && equals_ignoring_case(keep_ascii(left), keep_ascii(right))
-               ? ValueRelation::kSimilar
-               : ValueRelation::kDifferent;
+    return !is_ascii(left) && !is_ascii(right) && equals_ignoring_case(keep_ascii(left), keep_ascii(right));
   }
-  return fold_similar_letters(left) == fold_similar_letters(right) ? ValueRelation::kSimilar
-                                                                   : ValueRelation::kDifferent;
+  return fold_similar_letters(left) == fold_similar_letters(right);
 }
 
 // The two differ at most in their case and composition.
@@ -150,10 +147,9 @@ ValueRelation compare_letter_case(std::string_view field, std::string_view value
   return may_differ ? ValueRelation::kSimilar : ValueRelation::kEqual;
 }
 
-}  // namespace
-
-ValueRelation compare_field(std::string_view field, std::string_view value, const BoundColumn& column,
-                            const Schema& schema) {
+// Returns nullopt if the two are not equal, and only their spellings can show whether they are similar.
+std::optional<ValueRelation> compare_values(std::string_view field, std::string_view value, const BoundColumn& column,
+                                            const Schema& schema) {
   if (field == value) return ValueRelation::kEqual;
   value = trim_field(value);
   if (value.empty())
@@ -168,9 +164,21 @@ ValueRelation compare_field(std::string_view field, std::string_view value, cons
                                                : ValueRelation::kDifferent;
     }
   }
-  const ValueRelation relation = compare_letters(field, value);
-  if (relation == ValueRelation::kEqual) return compare_letter_case(field, value, column, schema);
-  const bool is_similar = relation == ValueRelation::kSimilar || may_be_same_number(field, value) ||
+  if (equals_in_any_case(field, value)) return compare_letter_case(field, value, column, schema);
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_equal_field(std::string_view field, std::string_view value, const BoundColumn& column, const Schema& schema) {
+  return compare_values(field, value, column, schema) == ValueRelation::kEqual;
+}
+
+ValueRelation compare_field(std::string_view field, std::string_view value, const BoundColumn& column,
+                            const Schema& schema) {
+  if (const std::optional<ValueRelation> relation = compare_values(field, value, column, schema)) return *relation;
+  value = trim_field(value);
+  const bool is_similar = has_similar_letters(field, value) || may_be_same_number(field, value) ||
                           (column.declaration.roles.intersects({Role::kDate, Role::kTime}) &&
                            may_be_same_date(field, value, column, schema));
   return is_similar ? ValueRelation::kSimilar : ValueRelation::kDifferent;

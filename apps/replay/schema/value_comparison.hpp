@@ -19,4 +19,8 @@ enum class ValueRelation : std::uint8_t {
 [[nodiscard]] ValueRelation compare_field(std::string_view field, std::string_view value, const BoundColumn& column,
                                           const Schema& schema);
 
+// Whether that gives kEqual. It is faster.
+[[nodiscard]] bool is_equal_field(std::string_view field, std::string_view value, const BoundColumn& column,
+                                  const Schema& schema);
+
 }  // namespace rankscan::replay

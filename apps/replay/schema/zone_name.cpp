@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "replay/input/text.hpp"
@@ -28,6 +29,9 @@ constexpr std::string_view kOtherWords =
     "LOCAL LOCALTIME EXCHANGE VENUE MARKET TIME TIMESTAMP DATE DATETIME ZONE TRADE EXEC EXECUTION FILL ISO RFC UNIX "
     "EPOCH SINCE MIDNIGHT IN SEC SECS SECONDS MSEC MILLIS MILLISECONDS USEC US MICROS MICROSECONDS NSEC NS NANOS "
     "NANOSECONDS AM PM HOUR HR \u00B5S \u03BCS";
+// Zones that are also words, as in "Est. time", "Date et heure" and "Ist-Zeit".
+constexpr std::string_view kAmbiguousNames = "ET EST IST ART MET CAT EAT PET WEST WET";
+constexpr std::string_view kInvalidZone = "?";
 constexpr auto kTimeWords = std::to_array<std::string_view>({"TIMESTAMP", "DATETIME", "TIME", "DATE"});
 
 bool is_word_byte(char byte) { return is_letter(byte) || !is_ascii({&byte, 1}); }
@@ -60,9 +64,12 @@ std::vector<Word> split_words(std::string_view name) {
 std::string find_area_name(std::string_view name, const std::vector<Word>& words) {
   for (const Word& word : words) {
     const std::string_view rest = name.substr(word.offset);
-    if (rest.substr(word.text.size()).starts_with('/') && contains_word(kZoneAreas, normalize_name(word.text))) {
+    const std::string_view separator = rest.substr(word.text.size(), 1);
+    if ((separator == "/" || (separator == "_" && word.text.size() > 3)) &&
+        contains_word(kZoneAreas, normalize_name(word.text))) {
       std::string text(rest.substr(0, rest.find_first_of(word.is_in_brackets ? ")]," : " )],")));
       std::ranges::replace(text, ' ', '_');
+      text[word.text.size()] = '/';
       return text;
     }
   }
@@ -106,9 +113,7 @@ std::string find_word_zone(const std::vector<Word>& words, std::size_t index) {
   if (index + 1 < words.size()) {
     if (std::string pair = text + normalize_name(words[index + 1].text); contains_word(kZoneNames, pair)) return pair;
   }
-  // "Est. time" and "West" are words.
-  const bool is_capitalized = !is_lower_case(word.text.front()) && is_lower_case(word.text.back());
-  if (is_capitalized && index == 0 && !word.is_in_brackets && (text == "EST" || text == "WEST" || text == "MET"))
+  if (word.text != text && !word.is_in_brackets && index + 1 < words.size() && contains_word(kAmbiguousNames, text))
     return "";
   if (text.starts_with("UTC") || text.ends_with("UTC") || text == "ZULU") return "UTC";
   for (const std::string_view affix : kTimeWords) {
@@ -120,21 +125,52 @@ std::string find_word_zone(const std::vector<Word>& words, std::size_t index) {
   return is_zone_word(text) ? text : "";
 }
 
-bool may_be_zone(const Word& word) {
+bool may_be_zone(const Word& word, std::string_view name) {
   const std::string text = normalize_name(word.text);
+  // Nearly all abbreviations end in T. The "est" of "est_time" may be one, or mean "estimated".
+  const bool is_abbreviation = word.text == text && text.size() >= 3 && text.size() <= 5 && text.ends_with('T') &&
+                               std::ranges::any_of(name, is_lower_case);
+  if (is_abbreviation ||
+      (word.offset == 0 && name.substr(word.text.size()).starts_with('_') && contains_word(kAmbiguousNames, text)))
+    return true;
   return word.is_in_brackets && text.find_first_not_of("YMDHSFT") != std::string::npos &&
          !contains_word(kOtherWords, text);
 }
 
+// As in "UTC8", "utc_8" and "CET+1", whose offsets are unclear.
+bool precedes_number(const Word& word, std::string_view name) {
+  std::string_view rest = name.substr(word.offset + word.text.size());
+  rest.remove_prefix(rest.find_first_of("_+-") == 0 ? 1 : 0);
+  return std::ranges::any_of(std::string_view(rest.begin(), std::ranges::find_if_not(rest, is_digit)),
+                             [](char digit) { return digit != '0'; });
+}
+
+std::string replace_wide_marks(std::string_view name) {
+  std::string text(name);
+  for (const auto& [mark, replacement] : {std::pair<std::string_view, std::string_view>("（", "("),
+                                          {"）", ")"},
+                                          {"【", "["},
+                                          {"】", "]"},
+                                          {"＋", "+"},
+                                          {"－", "-"},
+                                          {kNoBreakSpace, " "}}) {
+    for (std::size_t offset = 0; (offset = text.find(mark, offset)) != std::string::npos;)
+      text.replace(offset, mark.size(), replacement);
+  }
+  return text;
+}
+
 // scan_zone() takes a text with a slash as one name.
-std::string join_zone_names(const std::vector<std::string>& names) {
-  const bool is_single_word = names.size() == 1 && is_ascii(names.front());
+std::string join_zone_names(const std::vector<std::string>& names, bool is_certain) {
+  const bool is_single_word =
+      names.size() == 1 && is_ascii(names.front()) && (is_certain || !is_zone_word(names.front()));
   return fmt::format("{}{}", is_single_word ? "" : "Zone/", fmt::join(names, "/"));
 }
 
 }  // namespace
 
-NamedZone find_named_zone(std::string_view column_name) {
+NamedZone find_named_zone(std::string_view written_name) {
+  const std::string column_name = replace_wide_marks(written_name);
   const std::vector<Word> words = split_words(column_name);
   if (std::string area_name = find_area_name(column_name, words); !area_name.empty()) return {std::move(area_name)};
   if (std::string offset = find_offset(column_name); !offset.empty()) return {std::move(offset)};
@@ -142,13 +178,14 @@ NamedZone find_named_zone(std::string_view column_name) {
   std::vector<std::string> unknown_words;
   for (std::size_t index = 0; index < words.size(); ++index) {
     std::string zone = find_word_zone(words, index);
+    if (!zone.empty() && precedes_number(words[index], column_name)) return {std::string(kInvalidZone)};
     if (zone == "GMT" || zone == "Z") zone = "UTC";
     if (!zone.empty() && std::ranges::count(zones, zone) == 0) zones.push_back(std::move(zone));
-    if (may_be_zone(words[index])) unknown_words.push_back(normalize_name(words[index].text));
+    if (may_be_zone(words[index], column_name)) unknown_words.push_back(normalize_name(words[index].text));
   }
   // "CET/CEST" has no single offset.
-  if (!zones.empty()) return {join_zone_names(zones)};
-  return unknown_words.empty() ? NamedZone{} : NamedZone{join_zone_names(unknown_words), false};
+  if (!zones.empty()) return {join_zone_names(zones, true)};
+  return unknown_words.empty() ? NamedZone{} : NamedZone{join_zone_names(unknown_words, false), false};
 }
 
 }  // namespace rankscan::replay

@@ -8,9 +8,9 @@ namespace rankscan::replay {
 
 struct NamedZone {
   std::string text;        // For scan_zone(), or empty if the name states no zone.
-  bool is_certain = true;  // Otherwise it is an unknown text in brackets, which may be a zone.
+  bool is_certain = true;  // Otherwise it is an unknown abbreviation or text in brackets, which may be a zone.
 };
 
-[[nodiscard]] NamedZone find_named_zone(std::string_view column_name);
+[[nodiscard]] NamedZone find_named_zone(std::string_view written_name);
 
 }  // namespace rankscan::replay

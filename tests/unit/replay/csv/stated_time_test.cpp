@@ -42,7 +42,11 @@ TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
                                         {"Time (America/New_York)", "America/New_York"},
                                         {"Time Etc/GMT+5", "Etc/GMT+5"},
                                         {"Time (AMT)", "AMT"},
-                                        {"Time (ms, UTC)", "Z"}}) {
+                                        {"Time (ms, UTC)", "Z"},
+                                        {"Time AMT", "AMT"},
+                                        {"ts_asia_kolkata", "Asia/Kolkata"},
+                                        {"时间（JST）", "JST"},
+                                        {"cet_time", "CET"}}) {
     EXPECT_EQ(read_named_time(name), parse_time(fmt::format("{} {}", kTime, zone))) << name;
   }
   EXPECT_EQ(read_named_time("Time (CET)", kTime + "Z"), parse_time(kTime + "Z"));
@@ -51,7 +55,7 @@ TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
 TEST(NamedZoneTest, UnknownZonesAreNotTakenForOneAnother) {
   std::vector<std::uint16_t> hashes{0};
   for (const char* name : {"Time (New York)", "London Time", "Time (Eastern)", "Time (CET/CEST)", "Time (北京)",
-                           "Time (Lagos)", "ts_tokyo"}) {
+                           "Time (Lagos)", "ts_tokyo", "est_time"}) {
     const EventTime time = read_named_time(name);
     EXPECT_THAT(hashes, testing::Not(testing::Contains(time.zone_hash))) << name;
     hashes.push_back(time.zone_hash);
@@ -59,8 +63,9 @@ TEST(NamedZoneTest, UnknownZonesAreNotTakenForOneAnother) {
 }
 
 TEST(NamedZoneTest, OtherWordsAreNoZone) {
-  for (const char* name : {"Est. time", "Time (ms)", "Time (local)", "Time (YYYY-MM-DD HH:MM:SS)", "Time (ISO 8601)",
-                           "T+1 time", "Time-2", "mgmt time", "Latest", "Date/Time", "Time (24h)", "Time (µs)"}) {
+  for (const char* name : {"Est. time", "Date et heure", "Ist-Zeit", "EVENT_TIME", "Time (ms)", "Time (local)",
+                           "Time (YYYY-MM-DD HH:MM:SS)", "Time (ISO 8601)", "T+1 time", "Time-2", "mgmt time", "Latest",
+                           "Date/Time", "Time (24h)", "Time (µs)"}) {
     EXPECT_EQ(read_named_time(name), parse_time(kTime)) << name;
   }
 }
@@ -77,6 +82,9 @@ TEST(NamedZoneTest, TheZonesOfSeveralColumnsAgreeOrAreRefused) {
               testing::HasSubstr("another zone"));
   EXPECT_THAT(read_time("Time (Lagos),tz", kTime + ",EST", R"("1": "time")"), testing::HasSubstr("may state a zone"));
   EXPECT_THAT(read_time("Time (UTC+25)", kTime, R"("1": "time")"), testing::HasSubstr("no valid zone"));
+  for (const char* name : {"time_utc8", "time_utc_8", "Time (CET+1)"}) {
+    EXPECT_THAT(read_time(name, kTime, R"("1": "time")"), testing::HasSubstr("no valid zone"));
+  }
   const Schema schema = make_schema(R"("1": "time", "2": "original-time", "id": "key")");
   const ParsedFiles result = parse_text(
       fmt::format("Time (UTC),Traded (CET),id,status,{0}{1},{1},7,Trade Cancel,A,buy,1,1\n", kEventHeader, kTime),
