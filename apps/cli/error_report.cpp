@@ -5,6 +5,7 @@
 #include <new>
 
 #include "rankscan/status.hpp"
+#include "replay/input/option_error.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
@@ -20,7 +21,8 @@ void print_error(const std::exception& error) {
 int get_exit_status(const std::exception& error) {
   const auto* const library_error = dynamic_cast<const Error*>(&error);
   const bool is_usage_error =
-      library_error != nullptr && library_error->status().code() == StatusCode::kInvalidArgument;
+      (library_error != nullptr && library_error->status().code() == StatusCode::kInvalidArgument) ||
+      dynamic_cast<const replay::OptionError*>(&error) != nullptr;
   return is_usage_error ? kUsageExitStatus : EXIT_FAILURE;
 }
 

@@ -4,7 +4,7 @@
 
 #include "replay/input/decimal.hpp"
 #include "replay/input/event.hpp"
-#include "replay/input/input_error.hpp"
+#include "replay/input/option_error.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -12,8 +12,8 @@ namespace {
 std::int64_t parse_option(std::string_view name, std::string_view text, int decimals, std::int64_t max_value) {
   const ParsedDecimal parsed = parse_decimal(text, decimals);
   if (parsed.error != DecimalError::kNone || parsed.value < 0 || parsed.value > max_value) {
-    throw InputError(fmt::format("{} is '{}'; expected a number from 0 to {} with at most {} decimals", name, text,
-                                 format_decimal(max_value, decimals), decimals));
+    throw OptionError(fmt::format("{} is '{}'; expected a number from 0 to {} with at most {} decimals", name, text,
+                                  format_decimal(max_value, decimals), decimals));
   }
   return parsed.value;
 }

@@ -8,7 +8,7 @@
 #include "rankscan/builtin_operators.hpp"
 #include "replay/export/host_export.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/input_error.hpp"
+#include "replay/input/option_error.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
@@ -178,7 +178,7 @@ std::optional<ExportSummary> try_export(Communicator& communicator, const Export
 void check_export(const fs::path& directory, const fs::path& output_directory, bool is_resumed) {
   const auto resolve_path = [](const fs::path& path) { return fs::weakly_canonical(fs::absolute(path)) / ""; };
   if (resolve_path(output_directory).native().starts_with(resolve_path(directory).native())) {
-    throw InputError(
+    throw OptionError(
         fmt::format("the export directory {} must not be or contain the output directory", directory.string()));
   }
   check_export_directory(directory, is_resumed);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "replay/input/input_error.hpp"
+#include "replay/input/option_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/time_text.hpp"
 #include "replay/schema/vocabulary.hpp"
@@ -90,7 +90,7 @@ void check_schema(const Schema& schema) {
     throw InputError("a column has the role charge, but none has the role amount; use the role fee to book it");
   }
   if (!schema.date.empty() && !TimeParser({kIsoDateFormat}).parse_fields({.date = schema.date})) {
-    throw InputError(fmt::format("--date is {}; write it as in 2031-03-14", quote_value(schema.date)));
+    throw OptionError(fmt::format("--date is {}; write it as in 2031-03-14", quote_value(schema.date)));
   }
   if (schema.multiplier <= 0) {
     throw InputError("the multiplier is not positive");
