@@ -44,7 +44,8 @@ spec:
       subdomain: replay
       restartPolicy: Never
       terminationGracePeriodSeconds: 30
-      securityContext: {runAsUser: 1000, fsGroup: 1000}
+      # By default each pod's start would change the modes of all files on the volume, the state files included.
+      securityContext: {runAsUser: 1000, fsGroup: 1000, fsGroupChangePolicy: OnRootMismatch}
       containers:
         - name: replay
           image: rankscan:0.4.0

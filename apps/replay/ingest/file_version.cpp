@@ -72,6 +72,26 @@ void throw_changed_file(const std::string& name) {
       name));
 }
 
+RangeVersion identify_range(const std::string& name, const std::filesystem::path& path, bool has_hashes,
+                            const std::function<RangeVersion()>& read_range) {
+  const std::uint64_t content_signature = read_file_signature(path, false);
+  const std::uint64_t signature = read_file_signature(path, has_hashes);
+  const auto read_and_hash = [&] {
+    RangeVersion range = read_range();
+    range.hash = has_hashes ? hash_file_range(path, range.begin, range.end) : 0;
+    range.signature = signature;
+    return range;
+  };
+  const RangeVersion range = read_and_hash();
+  if (read_file_signature(path, has_hashes) == signature) return range;
+  // A chmod changes only the change time, but so does a write that restores the modification time. The second read lies
+  // between two hashes, which tell them apart.
+  if (read_and_hash().hash != range.hash || read_file_signature(path, false) != content_signature) {
+    throw_changed_file(name);
+  }
+  return range;
+}
+
 std::uint64_t FileVersion::combine_hashes() const noexcept {
   std::uint64_t hash = size;
   for (const RangeVersion& range : ranges) hash = hash_object(range.hash, hash);
@@ -81,14 +101,16 @@ std::uint64_t FileVersion::combine_hashes() const noexcept {
 std::uint64_t CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path,
                                         const FileVersion& version, bool has_hashes) {
   const std::scoped_lock lock(mutex_);
+  const std::uint64_t content_signature = read_file_signature(path, false);
   const std::uint64_t signature = read_file_signature(path, has_hashes);
   const std::uint64_t version_hash = version.combine_hashes();
   if (signature == verified_signature_ && version_hash == verified_version_hash_) return signature;
   const auto is_equal = [&](const RangeVersion& range) {
     return range.signature == signature || (has_hashes && hash_file_range(path, range.begin, range.end) == range.hash);
   };
+  // If only the attributes change meanwhile, `signature` is outdated, and the next call hashes the ranges again.
   if (std::filesystem::file_size(path) != version.size || !std::ranges::all_of(version.ranges, is_equal) ||
-      read_file_signature(path, has_hashes) != signature) {
+      read_file_signature(path, false) != content_signature) {
     throw_changed_file(name);
   }
   verified_signature_ = signature;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <tuple>
@@ -49,6 +50,11 @@ struct RangeVersion {
 
   static auto get_fields(auto& self) { return std::tie(self.begin, self.end, self.hash, self.signature); }
 };
+
+// Calls `read_range`, which returns the bounds of what it has read, and adds the hash and the signature. It calls it
+// again if the file's attributes change meanwhile. Throws InputError if the contents do.
+[[nodiscard]] RangeVersion identify_range(const std::string& name, const std::filesystem::path& path, bool has_hashes,
+                                          const std::function<RangeVersion()>& read_range);
 
 struct FileVersion {
   std::uint64_t size = 0;

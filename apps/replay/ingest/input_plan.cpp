@@ -116,15 +116,9 @@ class InputPlanner {
     return plan_.limits.range_bytes != 0 ? plan_.limits.range_bytes : block_row_count * row_bytes;
   }
 
-  // Reads `range` with `read_range`, and identifies what that has read.
-  template <typename Function>
-  RangeVersion identify_range(const InputFile& file, const Function& read_range) const {
-    const std::uint64_t signature = read_file_signature(file.get_data_path(), plan_.has_hashes);
-    RangeVersion range = read_range();
-    range.hash = plan_.has_hashes ? hash_file_range(file.get_data_path(), range.begin, range.end) : 0;
-    range.signature = read_file_signature(file.get_data_path(), plan_.has_hashes);
-    if (range.signature != signature) throw_changed_file(file.path);
-    return range;
+  [[nodiscard]] RangeVersion identify_range(const InputFile& file,
+                                            const std::function<RangeVersion()>& read_range) const {
+    return replay::identify_range(file.path, file.get_data_path(), plan_.has_hashes, read_range);
   }
 
   [[nodiscard]] FileSurvey survey_file(InputFile file) const {
@@ -147,8 +141,9 @@ class InputPlanner {
     }));
     if (hashing_ == ContentHashing::kFirst && survey.needs_whole_hash()) {
       const RangeVersion whole = identify_range(file, [&] { return RangeVersion{0, survey.version.size}; });
-      if (whole.signature != survey.version.ranges[0].signature) throw_changed_file(file.path);
+      const bool has_changed_signature = whole.signature != survey.version.ranges[0].signature;
       survey.version.ranges.push_back(whole);
+      if (has_changed_signature) CopyVerifier().verify_copy(file.path, file.get_data_path(), survey.version, true);
     }
     return survey;
   }

@@ -54,7 +54,13 @@ PartReader::PartReader(const Directory& directory, std::string name, std::size_t
     : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
   if (const std::optional<PartName> part = parse_part_name(name_); part && part->kind != PartKind::kRecomputed)
     partition_ = part->partition;
+  try {
+    file_ = directory.open_file(name_);  // On NFS, only an open replaces a cached size with the server's.
+  } catch (const std::system_error&) {
+    file_.reset();  // The first read meets the error again, and a caller may need only the size.
+  }
   run_unless_damaged([&] { status_ = directory.read_status(name_); });
+  if (!keeps_file_open_) file_.reset();
   file_bytes_ = status_ ? status_->byte_count : 0;
 }
 

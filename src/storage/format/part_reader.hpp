@@ -49,7 +49,10 @@ class PartReader {
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return file_bytes_; }
 
   // Lets all later reads come from the device. prefetch() then reads a range with one request.
-  void bypass_page_cache(DeviceBuffer& buffer) { device_reader_.emplace(*directory_, name_, buffer); }
+  void bypass_page_cache(DeviceBuffer& buffer) {
+    file_.reset();
+    device_reader_.emplace(*directory_, name_, buffer);
+  }
   void prefetch(std::uint64_t offset, std::size_t byte_count);
   // Later extents are read ahead only up to end_offset, and long reads do not fill the page cache.
   void limit_read_ahead(std::uint64_t end_offset) noexcept { read_ahead_end_ = end_offset; }
