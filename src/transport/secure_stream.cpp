@@ -27,7 +27,7 @@ constexpr Nanoseconds kStopPollIntervalNs = 20'000'000;
 
 // The first bytes in each direction. Both salts enter the keys, so neither side accepts a recorded connection.
 struct Greeting {
-  std::array<char, 7> magic{'R', 'S', 'S', 'T', 'R', 'M', '3'};  // The last one is the protocol version.
+  std::array<char, 7> magic{'R', 'S', 'S', 'T', 'R', 'M', '4'};  // The last one is the protocol version.
   protocol::Cipher best_cipher = get_best_cipher();
   std::array<std::uint64_t, 2> salt{};
   std::array<unsigned char, 8> salt_tag{};  // Lets a server recognize a client with the key before it allots a thread.
@@ -114,8 +114,9 @@ bool has_authentic_greeting(int socket, const protocol::Key& key) {
          ::sodium_memcmp(peer.salt_tag.data(), compute_salt_tag(key, peer.salt).data(), peer.salt_tag.size()) == 0;
 }
 
-SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit)
-    : socket_(std::move(socket)) {
+SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit,
+                           std::uint64_t max_bytes_per_key)
+    : socket_(std::move(socket)), max_bytes_per_key_(max_bytes_per_key) {
   enable_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY);
   Greeting own{.salt = {generate_random_id(), generate_random_id()}};
   // A server's tag would give anyone who connects a valid greeting.
@@ -129,12 +130,22 @@ SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool
   // Each cipher has keys of its own, in case the greetings were changed so that the two sides choose differently.
   const protocol::Cipher cipher = std::min(own.best_cipher, peer.best_cipher);
   const int key_index = 2 * static_cast<int>(cipher);
-  outbound_.aead = make_aead(cipher, derive_datagram_key(connection_key, key_index + (is_server ? 1 : 0)));
-  inbound_.aead = make_aead(cipher, derive_datagram_key(connection_key, key_index + (is_server ? 0 : 1)));
+  outbound_.key = derive_datagram_key(connection_key, key_index + (is_server ? 1 : 0));
+  inbound_.key = derive_datagram_key(connection_key, key_index + (is_server ? 0 : 1));
+  for (Direction* const direction : {&outbound_, &inbound_}) direction->aead = make_aead(cipher, direction->key);
+}
+
+void SecureStream::select_record_key(Direction& direction, std::size_t record_bytes) const {
+  if (direction.key_bytes + record_bytes > max_bytes_per_key_) {
+    direction.key = derive_datagram_key(direction.key, 0);
+    direction.aead->set_key(direction.key);
+    direction.key_bytes = 0;
+  }
+  direction.key_bytes += record_bytes;
 }
 
 SecureStream SecureStream::connect(const protocol::Address& server, std::uint32_t interface, const protocol::Key& key,
-                                   const WaitLimit& limit) {
+                                   const WaitLimit& limit, std::uint64_t max_bytes_per_key) {
   SocketAddress address(server);
   if (!is_ipv4(server)) reinterpret_cast<sockaddr_in6*>(address.get_pointer())->sin6_scope_id = interface;
   FileDescriptor socket = open_socket(address);
@@ -142,13 +153,14 @@ SecureStream SecureStream::connect(const protocol::Address& server, std::uint32_
   if (::connect(socket.get(), address.get_pointer(), address.get_length()) != 0 && errno != EINPROGRESS) {
     throw_stream_error();
   }
-  SecureStream stream(std::move(socket), key, false, limit);
+  SecureStream stream(std::move(socket), key, false, limit, max_bytes_per_key);
   stream.receive_message(0, limit);
   return stream;
 }
 
-SecureStream SecureStream::accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit) {
-  SecureStream stream(std::move(socket), key, true, limit);
+SecureStream SecureStream::accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit,
+                                  std::uint64_t max_bytes_per_key) {
+  SecureStream stream(std::move(socket), key, true, limit, max_bytes_per_key);
   stream.send_message({}, limit);
   return stream;
 }
@@ -173,6 +185,7 @@ void SecureStream::send_parts(std::span<const Bytes> parts, const WaitLimit& lim
       record_parts.push_back(std::exchange(part, part.subspan(byte_count)).first(byte_count));
       offset += byte_count;
     }
+    select_record_key(outbound_, record_bytes);
     outbound_.aead->seal_parts(
         {make_nonce(outbound_.record_count++).data(), as_unsigned_chars(frame.get()), sizeof length,
          as_unsigned_chars(body), record_bytes, as_unsigned_chars(body + record_bytes)},
@@ -208,6 +221,7 @@ Bytes SecureStream::receive_body(std::size_t length, std::vector<std::byte>& buf
     if (buffer.size() < buffer_bytes) buffer.resize(buffer_bytes);
     receive_bytes(std::span(buffer).subspan(offset, record_bytes + kTagBytes), limit);
     unsigned char* const body = as_unsigned_chars(&buffer[offset]);
+    select_record_key(inbound_, record_bytes);
     if (!inbound_.aead->open({make_nonce(inbound_.record_count).data(), header.data(), header.size(), body,
                               record_bytes, body + record_bytes})) {
       throw StreamError(inbound_.record_count == 0 ? "the peer uses a different job key, or has restarted"

@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "system/file_descriptor.hpp"
 #include "transport/aead.hpp"
+#include "transport/key_schedule.hpp"
 
 namespace rankscan::transport {
 
@@ -41,14 +42,16 @@ inline constexpr int kStreamGreetingBytes = 32;  // A client sends them first, w
 // Whether the unread bytes of an accepted socket begin with a greeting that was made with `key`. It may be a recording.
 bool has_authentic_greeting(int socket, const protocol::Key& key);
 
-// All functions throw StreamError.
+// All functions throw StreamError. Each direction changes its key before a record would exceed `max_bytes_per_key`,
+// which must be equal on both sides.
 class SecureStream {
  public:
   // Returns once the server has proved that it has `key`. `interface` is needed for a link-local IPv6 address.
   static SecureStream connect(const protocol::Address& server, std::uint32_t interface, const protocol::Key& key,
-                              const WaitLimit& limit);
+                              const WaitLimit& limit, std::uint64_t max_bytes_per_key = kMaxBytesPerKey);
   // The client has proved that it has `key` only once its first message has been received.
-  static SecureStream accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit);
+  static SecureStream accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit,
+                             std::uint64_t max_bytes_per_key = kMaxBytesPerKey);
 
   void send_message(Bytes message, const WaitLimit& limit) { send_parts({&message, 1}, limit); }
   // Sends their concatenation as one message.
@@ -63,15 +66,20 @@ class SecureStream {
  private:
   struct Direction {
     std::unique_ptr<Aead> aead;
+    protocol::Key key{};
+    std::uint64_t key_bytes = 0;     // Of the records with `key`.
     std::uint64_t record_count = 0;  // The nonce of the next record.
   };
 
-  SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit);
+  SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit,
+               std::uint64_t max_bytes_per_key);
 
+  void select_record_key(Direction& direction, std::size_t record_bytes) const;
   void send_bytes(Bytes bytes, const WaitLimit& limit, int flags = 0) const;
   void receive_bytes(std::span<std::byte> buffer, const WaitLimit& limit) const;
 
   FileDescriptor socket_;
+  std::uint64_t max_bytes_per_key_;
   Direction outbound_;
   Direction inbound_;
 };

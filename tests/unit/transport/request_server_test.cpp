@@ -198,7 +198,7 @@ TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient)
   start_server(1);
   SecureStream idle_stream = connect_client();
   expect_echo(idle_stream, "first");
-  const std::string forged_greeting = std::string("RSSTRM3x").append(kGreetingBytes - 8, 'x');
+  const std::string forged_greeting = std::string("RSSTRM4x").append(kGreetingBytes - 8, 'x');
   std::vector<FileDescriptor> sockets(450);
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     sockets[index] = connect_plain_socket(address_);
