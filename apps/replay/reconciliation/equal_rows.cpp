@@ -65,12 +65,25 @@ void check_owner_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses
   }
 }
 
+// The quantity 0 is unstated, and matches every other.
+void visit_matching_rows(const std::map<std::int64_t, Row>& rows_by_quantity, std::int64_t quantity,
+                         const auto& visit_row) {
+  if (quantity == 0) {
+    for (const auto& entry : rows_by_quantity) visit_row(entry.second);
+    return;
+  }
+  for (const std::int64_t matching_quantity : {quantity, std::int64_t{0}}) {
+    const auto entry = rows_by_quantity.find(matching_quantity);
+    if (entry != rows_by_quantity.end()) visit_row(entry->second);
+  }
+}
+
 // The rows of `uses` with the common values of its next one. Without `compares_all_rows`, two files may have equal rows
 // that have no time.
 void check_equal_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses, bool compares_all_rows,
                        EarliestError& errors) {
   // The first row with each list of key columns and each quantity.
-  using FirstRows = std::map<std::pair<std::vector<std::string>, std::int64_t>, Row>;
+  using FirstRows = std::map<std::vector<std::string>, std::map<std::int64_t, Row>>;
   FirstRows all_rows;
   FirstRows vague_rows;                            // With only a date, or without a time.
   std::map<std::int64_t, FirstRows> rows_by_time;  // The others.
@@ -80,24 +93,24 @@ void check_equal_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses
     const auto key_names = row.key.empty() ? std::vector<std::string>() : layout.files[row.file_index].key_names;
     const bool is_vague = row.time.is_date() || !row.time.has_value();
     FirstRows& own_rows = is_vague ? vague_rows : rows_by_time[row.time.nanoseconds];
+    const auto compare_with_row = [&](const Row& earlier) {
+      if (earlier.file_index == row.file_index || !may_be_same_time(earlier.time, row.time)) return;
+      if (!compares_all_rows && !(earlier.time.has_value() && row.time.has_value())) return;
+      errors.report_error(row.index, [&] {
+        return fmt::format(
+            "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove "
+            "one, or pass --duplicates keep if both apply",
+            layout.describe_row(row.source), layout.describe_row(earlier.source));
+      });
+    };
     for (const FirstRows* const rows : {&own_rows, is_vague ? &all_rows : &vague_rows}) {
-      for (const auto& [identity, earlier] : *rows) {
-        const auto& [earlier_names, quantity] = identity;
-        if (!may_be_same_time(earlier.time, row.time)) continue;
-        if (!compares_all_rows && !(earlier.time.has_value() && row.time.has_value())) continue;
-        if (earlier.file_index == row.file_index || (earlier_names == key_names && !key_names.empty()) ||
-            (quantity != row.event.quantity && quantity != 0 && row.event.quantity != 0)) {
-          continue;
+      for (const auto& [earlier_names, rows_by_quantity] : *rows) {
+        if (key_names.empty() || earlier_names != key_names) {
+          visit_matching_rows(rows_by_quantity, row.event.quantity, compare_with_row);
         }
-        errors.report_error(row.index, [&, &earlier_row = earlier] {
-          return fmt::format(
-              "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove "
-              "one, or pass --duplicates keep if both apply",
-              layout.describe_row(row.source), layout.describe_row(earlier_row.source));
-        });
       }
     }
-    for (FirstRows* const rows : {&own_rows, &all_rows}) rows->try_emplace({key_names, row.event.quantity}, row);
+    for (FirstRows* const rows : {&own_rows, &all_rows}) (*rows)[key_names].try_emplace(row.event.quantity, row);
   }
 }
 

@@ -44,7 +44,7 @@ void BookScanner::append_range(const BookRange& range) {
   if (range.block_index >= result_.end_block) return;
   const std::size_t file = layout_.blocks[range.block_index].file_index;
   begin_files(file + 1);
-  BookHistory& earlier = result_.books[range.book.book / partition_.count].history;
+  BookHistory& earlier = modify_history(range.book.book);
   const OrderCheck order_check = layout_.files[file].stored_history ? OrderCheck::kNone : order_check_;
   if (earlier.find_conflict(range.book.history.get_start(), order_check) != BookConflict::kNone &&
       !accepted_blocks_.contains(range.block_index)) {
@@ -60,10 +60,17 @@ ScanResult BookScanner::finish_scan() {
   return std::move(result_);
 }
 
+BookHistory& BookScanner::modify_history(std::uint32_t book) {
+  BookHistory& history = result_.books[book / partition_.count].history;
+  if (layout_.schema.merges_by_time) modified_histories_.insert(&history);
+  return history;
+}
+
 void BookScanner::begin_files(std::size_t file_count) {
   for (; begun_file_count_ < file_count; ++begun_file_count_) {
     if (layout_.schema.merges_by_time) {  // The files do not follow each other, so each is checked alone.
-      for (IndexedHistory& book : result_.books) book.history = {.amendments = std::move(book.history.amendments)};
+      for (BookHistory* const history : modified_histories_) *history = {.amendments = std::move(history->amendments)};
+      modified_histories_.clear();
     }
     const std::optional<InputHistory>& stored = layout_.files[begun_file_count_].stored_history;
     if (stored) append_stored_history(begun_file_count_, *stored);
@@ -76,7 +83,7 @@ void BookScanner::append_stored_history(std::size_t file_index, const InputHisto
     const std::uint32_t book = stored.books[entry].book;
     if (book % partition_.count != partition_.index) continue;
     BookHistory history = stored.books[entry].history;
-    BookHistory& earlier = result_.books[book / partition_.count].history;
+    BookHistory& earlier = modify_history(book);
     const ErrorPosition position = get_start_position(layout_, file_index, entry);
     const BookConflict conflict = earlier.find_conflict(history.get_start(), order_check_);
     // A later cancellation would take a stored reversal for the trade with that key.

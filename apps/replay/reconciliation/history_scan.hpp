@@ -60,6 +60,7 @@ class BookScanner {
   [[nodiscard]] ScanResult finish_scan();
 
  private:
+  BookHistory& modify_history(std::uint32_t book);
   void begin_files(std::size_t file_count);
   void append_stored_history(std::size_t file_index, const InputHistory& stored);
 
@@ -68,7 +69,8 @@ class BookScanner {
   const std::set<std::size_t>& accepted_blocks_;
   OrderCheck order_check_;
   std::size_t begun_file_count_ = 0;
-  ScanResult result_;  // Book b is at b / partition_.count.
+  ScanResult result_;                          // Book b is at b / partition_.count.
+  std::set<BookHistory*> modified_histories_;  // Those of result_ that the next file must reset.
 };
 
 // Checks the complete files whose blocks are before `end_block`, and returns their summary.

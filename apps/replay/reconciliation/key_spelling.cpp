@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -27,23 +28,71 @@ bool is_other_spelling(const Row& earlier, const Row& row) {
   return true;
 }
 
+// Finds the rows whose key may be another spelling of a given one: all parts that both keys have fold equally.
+class SpellingIndex {
+ public:
+  // `row` outlives the index.
+  void add_row(const Row& row) { groups_[find_present_parts(row.key)].rows.push_back(&row); }
+
+  void visit_candidates(std::string_view key, const auto& visit_row) {
+    const PartSet key_parts = find_present_parts(key);
+    for (auto& [group_parts, group] : groups_) {
+      const PartSet common_parts = key_parts & group_parts;
+      auto& rows_by_hash = group.indices[common_parts];
+      for (const Row* const row : std::span(group.rows).subspan(rows_by_hash.size())) {
+        rows_by_hash.emplace(hash_parts(row->key, common_parts), row);
+      }
+      const auto [begin, end] = rows_by_hash.equal_range(hash_parts(key, common_parts));
+      for (auto entry = begin; entry != end; ++entry) visit_row(*entry->second);
+    }
+  }
+
+ private:
+  using PartSet = std::uint64_t;  // A bit for each of the first 64 parts. Later ones exclude no candidate.
+
+  struct Group {
+    std::vector<const Row*> rows;
+    std::map<PartSet, std::multimap<std::uint64_t, const Row*>> indices;  // Each is updated when it is searched.
+  };
+
+  static PartSet find_present_parts(std::string_view key) {
+    PartSet parts = 0;
+    for (PartSet bit = 1; bit != 0 && !key.empty(); bit <<= 1U) parts |= take_key_part(key).empty() ? 0 : bit;
+    return parts;
+  }
+
+  static std::uint64_t hash_parts(std::string_view key, PartSet parts) {
+    std::uint64_t hash = 0;
+    for (; parts != 0; parts >>= 1U) {
+      const std::string_view part = take_key_part(key);
+      if ((parts & 1U) != 0) hash = hash_object(fold_key(part, 1), hash);
+    }
+    return hash;
+  }
+
+  std::map<PartSet, Group> groups_;  // By the parts that are not null.
+};
+
 // The rows of `uses` with the hash of its next one. The key join compares those with equal keys.
 void check_next_group(const InputLayout& layout, ExternalSorter<HashedRow>& uses, EarliestError& errors) {
   const std::uint64_t hash = uses.peek_record()->hash;
   std::map<std::string, Row> first_rows;  // By key.
+  SpellingIndex index;
   while (uses.peek_record() != nullptr && uses.peek_record()->hash == hash) {
     const Row row = uses.take_record().row;
-    if (!first_rows.try_emplace(row.key, row).second) continue;
-    for (const auto& entry : first_rows) {
-      if (!is_other_spelling(entry.second, row)) continue;
+    const auto [entry, is_new_key] = first_rows.try_emplace(row.key, row);
+    if (!is_new_key) continue;
+    index.visit_candidates(row.key, [&](const Row& earlier) {
+      if (!is_other_spelling(earlier, row)) return;
       errors.report_error(row.index, [&] {
         return fmt::format(
             "{}: the row equals an earlier one ({}), and the keys {} and {} may be two spellings of one; write them "
             "alike, or pass --duplicates keep if both rows apply",
-            layout.describe_row(row.source), layout.describe_row(entry.second.source), quote_key(row.key),
-            quote_key(entry.first));
+            layout.describe_row(row.source), layout.describe_row(earlier.source), quote_key(row.key),
+            quote_key(earlier.key));
       });
-    }
+    });
+    index.add_row(entry->second);
   }
 }
 
