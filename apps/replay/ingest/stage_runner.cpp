@@ -175,7 +175,9 @@ StageRunner::FinishedStage StageRunner::write_encoded_shuffle(const Stage& stage
   options.partition_count = shape.get_set_partition_count();
   options.is_durable = is_checkpoint(retention);
   options.is_recomputable = retention == ShuffleRetention::kRecomputed;
-  options.copy_count = options.is_recomputable ? 1 : std::max(kMinReplicatedCopyCount, options_.copy_count);
+  // The last host of a job must not wait for a copy that the user has not asked for.
+  const int min_copy_count = std::min(kMinReplicatedCopyCount, communicator_.get_host_count());
+  options.copy_count = options.is_recomputable ? 1 : std::max(min_copy_count, options_.copy_count);
   if (options.is_durable) {
     std::tie(options.directory, options.identity) = locate_next_checkpoint();
     ++checkpoint_count_;

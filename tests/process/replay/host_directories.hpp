@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <fstream>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "launcher/job_output.hpp"
 #include "replay/path_fault.hpp"
@@ -71,9 +73,11 @@ class HostDirectories : public testing::Test {
     }
   }
 
-  [[nodiscard]] std::string make_job_options(std::size_t host_count, std::size_t node_rank) const {
-    return fmt::format(" --nodes {} --node-rank {} --rendezvous {} --key-file {} --state-directory state-{}",
-                       host_count, node_rank, make_rendezvous(9000 + 100 * job_count_), key_file_, job_count_);
+  // Without `node_rank`, the host is a spare.
+  [[nodiscard]] std::string make_job_options(std::size_t host_count, std::optional<std::size_t> node_rank) const {
+    return fmt::format(" --nodes {} {} --rendezvous {} --key-file {} --state-directory state-{}", host_count,
+                       node_rank ? fmt::format("--node-rank {}", *node_rank) : "--spare",
+                       make_rendezvous(9000 + 100 * job_count_), key_file_, job_count_);
   }
 
   [[nodiscard]] bool has_message(int host, const std::string& text) const {
