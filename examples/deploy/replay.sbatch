@@ -31,6 +31,7 @@ watch_batch_node() {
 # Slurm may signal only this shell, which must forward SIGTERM. A signal also interrupts its wait.
 run_launcher() {
   local status is_interrupted=true
+  echo "launcher started"
   "$@" --node-rank "$SLURM_NODEID" &
   trap 'is_interrupted=true; kill -TERM $! 2>/dev/null' TERM
   while $is_interrupted; do
@@ -46,13 +47,28 @@ run_on_all_nodes=(srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none -
 "${run_on_all_nodes[@]}" --job-name=watchdog --overlap --quiet --error=none \
   bash -c "$(declare -f watch_batch_node); watch_batch_node \"\$1\"" bash "$SLURMD_NODENAME" &
 
-# srun exits with the status of its worst task, but status 0 on any host means that the replay is complete.
+# srun exits with the status of its worst task, but status 0 on any host means that the replay is complete. A launcher
+# that hangs must not keep the job then, so this script ends after 20 s without output.
 first_node=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
-"${run_on_all_nodes[@]}" --job-name=replay bash -c "$(declare -f run_launcher); run_launcher \"\$@\"" bash \
-  rankscan replay --nodes "$SLURM_JOB_NUM_NODES" --rendezvous "$first_node:7000" --resume --key-file "$@" |
-  awk '/^replay complete$/ { is_complete = 1; next } { print } END { exit !is_complete }' && exit
-status=${PIPESTATUS[0]}
+started_count=0 is_complete=false status=1 read_options=()
+while IFS= read -r "${read_options[@]}" line; do
+  case $line in
+    "launcher started") ((++started_count)) ;;
+    "replay complete") is_complete=true read_options=(-t 20) ;;
+    *"srun status "*) status=${line##* } ;;
+    *) printf '%s\n' "$line" ;;
+  esac
+done < <(
+  "${run_on_all_nodes[@]}" --job-name=replay bash -c "$(declare -f run_launcher); run_launcher \"\$@\"" bash \
+    rankscan replay --nodes "$SLURM_JOB_NUM_NODES" --rendezvous "$first_node:7000" --resume --key-file "$@"
+  echo "srun status $?"
+)
+if $is_complete; then exit 0; fi
 
+# Despite --no-kill, srun ends all tasks if it cannot start one, as on a failed node that Slurm has not marked down yet.
 # A preemption with a GraceTime signals only the steps. Slurm 22.05 does not requeue a job that exits within that time.
-if scontrol show job "$SLURM_JOB_ID" | grep -q 'PreemptTime=[0-9]'; then scontrol requeue "$SLURM_JOB_ID"; fi
+if ((started_count < SLURM_JOB_NUM_NODES && ${SLURM_RESTART_COUNT:-0} < 10)) ||
+  scontrol show job "$SLURM_JOB_ID" | grep -q 'PreemptTime=[0-9]'; then
+  scontrol requeue "$SLURM_JOB_ID"
+fi
 exit $((status == 0 ? 1 : status))

@@ -24,6 +24,12 @@ def find_tasks(function_name: str) -> list[int]:
     return [int(process_id) for process_id in search.stdout.split()]
 
 
+def submit_night(night: Night, partition: str = "normal") -> SlurmJob:
+    return SlurmJob("--nodes", str(JOB_NODE_COUNT), "--partition", partition, "--output", "job.log",
+                    RECIPE_DIRECTORY / "replay.sbatch", night.key_file, "-n", str(JOB_NODE_COUNT), "--json",
+                    *FAULT_OPTIONS, *night.make_options())
+
+
 class RunningNight:
     """A job on node0 to node2 that has saved some steps."""
 
@@ -31,9 +37,7 @@ class RunningNight:
         self.night = Night(Path.cwd())
         self.cluster = SlurmCluster(CLUSTER_NODE_COUNT)
         self.cluster.network.limit_packet_rate()
-        self.job = SlurmJob("--nodes", str(JOB_NODE_COUNT), "--partition", partition, "--output", "job.log",
-                            RECIPE_DIRECTORY / "replay.sbatch", self.night.key_file, "-n", str(JOB_NODE_COUNT),
-                            "--json", *FAULT_OPTIONS, *self.night.make_options())
+        self.job = submit_night(self.night, partition)
         self.job.wait_for_state("RUNNING")
         assert (self.job.get_field("NodeList"), self.job.get_field("BatchHost")) == ("node[0-2]", "node0")
         self.night.wait_for_next_checkpoint()
@@ -95,6 +99,29 @@ def check_lost_other_node() -> None:
     run.check_completion(restart_count=0, first_step=0)
 
 
+def check_node_lost_before_launch() -> None:
+    """Slurm allocates a failed node until it has marked it down."""
+    night = Night(Path.cwd())
+    cluster = SlurmCluster(CLUSTER_NODE_COUNT)
+    cluster.power_off("node2")
+    job = submit_night(night)
+    wait_until("the job is requeued or has failed",
+               lambda: job.get_field("RestartCnt") == "1" or job.get_field("State") == "FAILED")
+    cluster.mark_down("node2")
+    job.wait_for_state("PENDING")
+    job.skip_requeue_delay()
+    job.wait_for_state("COMPLETED")
+    night.compare_with_fault_free_run()
+
+
+def check_paused_launcher() -> None:
+    run = RunningNight()
+    run.cluster.pause_programs("node2", "rankscan")
+    run.night.wait_for_takeover()
+    run.cluster.network.restore_packet_rate()
+    run.check_completion(restart_count=0, first_step=0)
+
+
 def check_preemption() -> None:
     run = RunningNight()
     run.preempt()
@@ -120,4 +147,5 @@ def check_sigterm_to_tasks() -> None:
 
 if __name__ == "__main__":
     run_cases(__doc__, check_lost_first_node, check_lost_first_node_of_complete_night, check_lost_other_node,
-              check_preemption, check_preemption_without_grace_time, check_sigterm_to_tasks)
+              check_node_lost_before_launch, check_paused_launcher, check_preemption,
+              check_preemption_without_grace_time, check_sigterm_to_tasks)

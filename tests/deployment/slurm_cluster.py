@@ -1,6 +1,8 @@
 """A Slurm cluster on one machine. Each node has its own network, host name, process table and /run."""
 
+import contextlib
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -68,6 +70,18 @@ class SlurmCluster:
         run_command("ip", "link", "set", node, "down")
         self._node_processes[node].kill()
         self._node_processes[node].wait()
+
+    def pause_programs(self, node: str, program: str) -> None:
+        """Sends SIGSTOP to the node's processes that run `program`, and to their descendants."""
+        pending = [(self._node_processes[node].pid, False)]
+        while pending:
+            process_id, is_selected = pending.pop()
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The watchdog's commands are short.
+                is_selected = is_selected or Path(f"/proc/{process_id}/comm").read_text().strip() == program
+                if is_selected:
+                    os.kill(process_id, signal.SIGSTOP)
+                for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+                    pending += [(int(child), is_selected) for child in path.read_text().split()]
 
     @staticmethod
     def mark_down(node: str) -> None:
