@@ -240,6 +240,7 @@ std::uint64_t hash_task_names(std::span<const Task> tasks) {
 
 std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions& options,
                                  const std::function<std::vector<std::byte>()>& attempt) {
+  const stage::StageDescription description{options.stage, options.identity};
   const auto run_attempt = [&](input::HostRounds& rounds, input::HostNetwork& network) {
     network.synchronize(rounds);
     if (!options.is_relocatable && detail::get_loop_state(communicator).has_unrequested_placement) {
@@ -254,9 +255,13 @@ std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions&
       rounds.get_needs().mark_known();
       rounds.run_round();
     }
+    const detail::LoopState& state = detail::get_loop_state(communicator);
+    const detail::DirectoryKeys::AttemptScope scope(
+        *state.history->directory_keys, description.compute_key() + state.loop_key,
+        communicator.get_recovery_count() > 0 || state.history->directory_keys->is_in_repetition());
     return loop::broadcast_fields(communicator, attempt(), 0);
   };
-  return stage::run_stage_attempts(communicator, {options.stage, options.identity}, run_attempt);
+  return stage::run_stage_attempts(communicator, description, run_attempt);
 }
 
 }  // namespace rankscan

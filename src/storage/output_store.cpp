@@ -32,11 +32,12 @@ constexpr int kMaxStalledRepairCount = 5;
 Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
   const std::optional<std::uint64_t> id = read_launch_id();
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
+  detail::DirectoryKeys& keys = *detail::get_loop_state(communicator).history->directory_keys;
   return {.id = id ? *id + directory_key : generate_random_id(),
-          .is_restarted =
-              communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
+          .is_restarted = communicator.get_recovery_count() > 0 || keys.is_in_repetition() ||
+                          (restart_count != nullptr && std::atoi(restart_count) > 0),
           .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,
-          .has_mark = detail::get_loop_state(communicator).history->directory_keys->has_marks(),
+          .has_mark = keys.has_marks(),
           .boot_hash = get_boot_id().empty() ? 0 : hash_text(get_boot_id())};
 }
 

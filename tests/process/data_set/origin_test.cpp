@@ -98,6 +98,11 @@ TEST_F(DataSetOrigin, ASubgroupDoesNotContinueTheRunOfAnother) {
   EXPECT_THAT(run_scenario("loops of subgroups", "-n 4"), testing::Not(HasSubstr("failed")));
 }
 
+TEST_F(DataSetOrigin, ARepeatedStageContinuesTheSetsAndRunsOfItsSubgroups) {
+  run_scenario("subgroups in a stage", "-n 4 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+}
+
 TEST_F(DataSetOrigin, SubgroupsKeepTheOpenTemporarySetOfTheJob) {
   EXPECT_THAT(run_scenario("temporary sets", "-n 4"), testing::Not(HasSubstr("failed")));
 }

@@ -206,6 +206,22 @@ void run_loops_of_subgroups(Communicator& job) {
   });
 }
 
+void repeat_stage_with_subgroups(Communicator& job) {
+  run_in_stage(job, "subgroups", [&] {
+    Communicator subgroup = job.split(job.rank() % 2).value();
+    DataSetOptions options = make_options("parse");
+    options.directory += std::to_string(job.rank() % 2);
+    rankscan::StepLoopOptions loop_options{.input = write_value(subgroup, 5, options)};
+    loop_options.output.directory = options.directory += "-output";
+    const auto result = rankscan::StepLoop(subgroup, rankscan::make_sum_operator<std::size_t>(), loop_options)
+                            .run({0}, [](const rankscan::StepContext& context, std::span<std::size_t> sum,
+                                         rankscan::StepOutput&) { sum[0] += context.input.size(); });
+    if (result.carry[0] != kPartitionCount * sizeof(std::int64_t)) std::puts("WRONG carry");
+    job.barrier().throw_if_failed();
+    kill_rank_once(job, 3);
+  });
+}
+
 // All three sets have the same key. The subgroups' sets are removed first.
 void write_temporary_sets(Communicator& job) {
   DataSetOptions options = make_options("shuffle");
@@ -236,7 +252,8 @@ int main() try {
       {"two sets", &write_two_sets},
       {"two opened sets", &open_two_sets},
       {"marks of a subgroup", &run_stages_under_marks_of_subgroup},
-      {"last removal", &remove_last_set}};
+      {"last removal", &remove_last_set},
+      {"subgroups in a stage", &repeat_stage_with_subgroups}};
   Communicator job = Communicator::connect();
   scenarios.at(get_variable("SET_SCENARIO"))(job);
 } catch (const std::exception& error) {
