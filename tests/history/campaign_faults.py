@@ -18,7 +18,7 @@ SERIES_DURATIONS_S = (0.2, 0.4, 0.5, 0.6, 0.8, 1.2)
 # These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
 FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
 # Each of these is allowed at any moment after the job's start, and has no duration, so no verdict depends on timing.
-SINGLE_FAULTS = ("destroy", "kill-leader", "destroy-silently", "kill-agent", "kill-rank")
+SINGLE_FAULTS = ("destroy", "kill-leader", "destroy-silently", "kill-agent", "kill-rank", "kill-launcher")
 STATE_LOSING_FAULTS = ("replace", "old-disk")
 DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
 MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
