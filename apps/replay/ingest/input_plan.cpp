@@ -10,6 +10,7 @@
 
 #include "replay/hash.hpp"
 #include "replay/ingest/stored_source.hpp"
+#include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
 #include "system/diagnostic.hpp"
 
@@ -229,7 +230,7 @@ class InputPlanner {
     file.ranges[0].end = file.estimated_row_count = stored.description.summary.event_count;
     file.description.key_names = metadata.key_column_names;
     for (std::string& name : metadata.book_names) {
-      if (plan_.schema.symbol_case == SymbolCase::kUpper) std::ranges::transform(name, name.begin(), to_upper);
+      if (plan_.schema.symbol_case == SymbolCase::kUpper) convert_name_to_upper(name);
     }
     std::vector<std::string>& kept_names = plan_.kept_column_names;
     for (const std::string& name : metadata.kept_column_names) {

@@ -147,7 +147,9 @@ EventSummary check_stored_input(const TradeInput& input) {
     check_stored_accounts(summary.book_names, input.schema);
     // The ranks read such an input as it is.
     for (const std::string& name : summary.book_names) {
-      if (input.schema.symbol_case == SymbolCase::kUpper && !std::ranges::equal(name, name, {}, to_upper)) {
+      std::string upper_name = name;
+      if (input.schema.symbol_case == SymbolCase::kUpper) convert_name_to_upper(upper_name);
+      if (upper_name != name) {
         throw InputError(
             fmt::format("the input is already converted, and has {}; apply the option with `rankscan convert "
                         "--symbol-case upper INPUT OUTPUT`",

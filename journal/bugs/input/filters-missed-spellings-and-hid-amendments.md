@@ -19,5 +19,7 @@ whose two sides share a key. Keeping all omitted rows until the join would be ex
 declaration. With an undeclared key, a cancellation that misstates both the book and the side looks like that of the other side.
 
 **Cost.** With filters, the join sorts each selected row twice, and an omitted correction with an undeclared key makes the files be parsed again.
+Converting 1,000,000 generated rows with `--where account=...` took 0.37 to 0.42 s of CPU time instead of 0.31 to 0.32 s, in two runs each on a loaded machine.
+Without filters, `parser_benchmark` executes 0.05% more instructions than in release 0.4.0.
 
 **Tests.** `FilterSpellingTest.*` and `FilteredAmendment.*`, each with a seeded property.

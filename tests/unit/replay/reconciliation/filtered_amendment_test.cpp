@@ -104,28 +104,5 @@ TEST(FilteredAmendment, TheReplaysOfAllAccountsAgreeWithTheWhole) {
   EXPECT_GT(refused_count, 10U);
 }
 
-TEST(MinorCurrencyUnit, IsNeverNettedWithItsCurrency) {
-  const auto make_text = [](std::string_view first, std::string_view second) {
-    return fmt::format("ccy,symbol,side,quantity,price\n{},A,buy,1,35\n{},A,sell,1,3500\n", first, second);
-  };
-  for (const auto& [major, minor] : std::vector<std::array<std::string, 2>>{{"ZAR", "ZAr"},
-                                                                            {"USD", "USd"},
-                                                                            {"eur", "EUr"},
-                                                                            {"ILS", "ILs"},
-                                                                            {"BWP", "BWp"},
-                                                                            {"$", "AUd"},
-                                                                            {"USDC", "USDc"},
-                                                                            {"Gbp", "GBp"}}) {
-    expect_refusal({make_text(major, minor)}, "line 3: .*currenc");
-    expect_refusal(
-        {store_files({make_text(minor, minor)}), fmt::format("ccy,symbol,side,quantity,price\n{},A,buy,7,35\n", major)},
-        "currenc");
-  }
-  for (const auto& [first, second] :
-       std::vector<std::array<std::string, 2>>{{"ZAc", "ZAr"}, {"GBx", "GBp"}, {"Usd", "USD"}, {"USDt", "USDT"}}) {
-    EXPECT_EQ(convert_events({make_text(first, second)}).size(), 2);
-  }
-}
-
 }  // namespace
 }  // namespace rankscan::replay::test

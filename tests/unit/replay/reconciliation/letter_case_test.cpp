@@ -1,0 +1,49 @@
+// Where letter case tells two books or currencies apart, and where it does not.
+#include <fmt/format.h>
+
+#include <array>
+
+#include "unit/replay/reconciliation/night_replay.hpp"
+
+namespace rankscan::replay::test {
+namespace {
+
+TEST(MinorCurrencyUnit, IsNeverNettedWithItsCurrency) {
+  const auto make_text = [](std::string_view first, std::string_view second) {
+    return fmt::format("ccy,symbol,side,quantity,price\n{},A,buy,1,35\n{},A,sell,1,3500\n", first, second);
+  };
+  for (const auto& [major, minor] : std::vector<std::array<std::string, 2>>{{"ZAR", "ZAr"},
+                                                                            {"USD", "USd"},
+                                                                            {"eur", "EUr"},
+                                                                            {"ILS", "ILs"},
+                                                                            {"BWP", "BWp"},
+                                                                            {"$", "AUd"},
+                                                                            {"USDC", "USDc"},
+                                                                            {"Gbp", "GBp"}}) {
+    expect_refusal({make_text(major, minor)}, "line 3: .*currenc");
+    expect_refusal(
+        {store_files({make_text(minor, minor)}), fmt::format("ccy,symbol,side,quantity,price\n{},A,buy,7,35\n", major)},
+        "currenc");
+  }
+  for (const auto& [first, second] :
+       std::vector<std::array<std::string, 2>>{{"ZAc", "ZAr"}, {"GBx", "GBp"}, {"Usd", "USD"}, {"USDt", "USDT"}}) {
+    EXPECT_EQ(convert_events({make_text(first, second)}).size(), 2);
+  }
+}
+
+TEST(SymbolCase, UpperMergesNamesOfAnyScriptInAllKindsOfFiles) {
+  const auto make_text = [](std::string_view account, int day) {
+    return fmt::format("date,account,symbol,side,quantity,price\n2031-03-1{1},{0},X,buy,{1},5\n", account, day);
+  };
+  const std::vector<std::string> texts{store_files({make_text("Müller", 1)}), make_text("MÜLLER", 2),
+                                       make_text("müller", 3)};
+  expect_refusal(texts, "only in letter case; .*--symbol-case upper");
+  const Schema schema{.symbol_case = SymbolCase::kUpper};
+  EXPECT_THAT(convert_files(texts, schema).metadata.book_names, testing::ElementsAre("MÜLLER\x1FX"));
+  const File opening = make_temporary_file("account,symbol,position\nMüLLER,X,1\n");
+  EXPECT_EQ(read_books_file(opening.get_descriptor_path(), {.symbol_case = SymbolCase::kUpper}).at(0).name,
+            "MÜLLER\x1FX");
+}
+
+}  // namespace
+}  // namespace rankscan::replay::test
