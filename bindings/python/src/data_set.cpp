@@ -56,7 +56,7 @@ class SharedDataSet {
 
     DataSet data_set;
     std::function<bool()> check_signals = make_signal_check();
-    std::mutex reader_mutex;
+    std::recursive_mutex reader_mutex;  // A signal handler can read while its thread waits for a cell.
     std::optional<DataSetReader> reader;
   };
 
