@@ -34,6 +34,8 @@ set(run_in_directory sh -c [[directory=$(mktemp -d) && trap 'rm -r "$directory"'
                      $<TARGET_FILE:rankscan_cli> run --timeout 30s --cores 1)
 add_binding_test(c_api.task_disk_error COMMAND ${run_in_directory} -n 3 --virtual-nodes 3
                  -- $<TARGET_FILE:c_stage_test> disk_error)
+add_binding_test(c_api.interrupted_read COMMAND ${run_in_directory} -n 2 --virtual-nodes 2 --recover-timeout 1h
+                 -- $<TARGET_FILE:c_stage_test> interrupted_read)
 add_binding_test(c_api.stage_interrupt COMMAND ${run_in_directory} -n 2 -- $<TARGET_FILE:c_stage_test> interrupt)
 foreach(name IN ITEMS marks omitted_loop)
   add_binding_test(c_api.${name} COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s --max-restarts 1

@@ -8,7 +8,7 @@
 | One host's full disk in a task failed the job | Only a `std::system_error` moves the work | `OSError` keeps its `errno`. For a C task, `errno` is read when it returns a message | The same, and `check_disk_error` |
 | Ctrl-C on a leader was ignored until all tasks had run | A leader sleeps between rounds and enters each last, so `on_idle` never ran, in any language | Each round of a stage calls `on_idle` | `check_interrupt`, `c_api.stage_interrupt` |
 | A task that held the GIL got its rank killed as hung | `on_idle` waited for the GIL inside a call | The stage runs on its own thread, and the calling thread only runs signal handlers | `check_task_that_holds_the_gil` |
-| A read of an unreachable cell ignored Ctrl-C and its task's end until the recover timeout | The bindings' readers had no stop token | They wait in intervals of 20 ms, and check the thread's task and the signals | `check_interrupted_read` |
+| A read of an unreachable cell ignored Ctrl-C and its task's end until the recover timeout | The bindings' readers had no stop token | They wait in intervals of 20 ms, and check the thread's task and the signals | `check_interrupted_read`, `c_api.interrupted_read` |
 
 The tests cause the `RecoveryRequest` by a disk error, which needs no second launcher. The tester's script, with SIGTERM to one of three launchers, passes too.
 

@@ -93,11 +93,79 @@ static void check_disk_error(void) {
   rankscan_close_data_set(input);
 }
 
+static const char* write_two_cells(void* context, size_t task_index, rankscan_data_set_writer* writer) {
+  (void)context, (void)task_index;
+  for (uint64_t partition = 0; partition < 2; ++partition) rankscan_append_to_cell(writer, 0, partition, "x", 1);
+  return NULL;
+}
+
+static int is_on_rank_1(void* context, size_t task_index) {
+  (void)context, (void)task_index;
+  return rankscan_get_rank(world) == 1;
+}
+
+static const char* interrupt_and_read(void* reader, size_t task_index, rankscan_data_set_writer* writer) {
+  const void* cell = NULL;
+  size_t byte_count = 0;
+  request_interrupt(NULL, task_index, writer);
+  CHECK(rankscan_read_cell(reader, 0, 1, &cell, &byte_count) == RANKSCAN_INTERRUPTED);
+  return rankscan_get_error_message();
+}
+
+static int is_process_stopped(pid_t process) {
+  char path[64];
+  char state = 0;
+  snprintf(path, sizeof(path), "/proc/%d/stat", (int)process);
+  FILE* file = fopen(path, "r");
+  CHECK(file != NULL && fscanf(file, "%*s %*s %c", &state) == 1 && fclose(file) == 0);
+  return state == 'T';
+}
+
+/* A task of rank 0 waits for a cell that only the stopped rank 1 has. */
+static void check_interrupted_read(void) {
+  const int rank = rankscan_get_rank(world);
+  const char* task_name = "cells";
+  rankscan_data_set_options options = {.struct_size = sizeof(options),
+                                       .directory = rank == 0 ? "input0" : "input1",
+                                       .copy_count = 1,
+                                       .task_names = &task_name,
+                                       .task_count = 1,
+                                       .write_task = write_two_cells,
+                                       .is_task_available = is_on_rank_1};
+  rankscan_data_set* input = NULL;
+  rankscan_communicator* group = NULL;
+  pid_t other_process = getpid();
+  CHECK(rankscan_write_data_set(world, &options, &input) == RANKSCAN_OK);
+  CHECK(rankscan_split(world, rank, 0, &group) == RANKSCAN_OK);
+  CHECK(rankscan_broadcast(world, &other_process, sizeof(other_process), 1) == RANKSCAN_OK);
+  if (rank == 0) {
+    rankscan_data_set_reader* reader = NULL;
+    rankscan_data_set* copy = NULL;
+    while (!is_process_stopped(other_process)) sleep_briefly();
+    CHECK(rankscan_create_data_set_reader(input, &reader) == RANKSCAN_OK);
+    options.directory = "copy";
+    options.context = reader;
+    options.write_task = interrupt_and_read;
+    options.is_task_available = NULL;
+    CHECK(rankscan_write_data_set(group, &options, &copy) == RANKSCAN_INTERRUPTED);
+    __atomic_store_n(&is_interrupted, 0, __ATOMIC_RELAXED);
+    rankscan_destroy_data_set_reader(reader);
+    CHECK(kill(other_process, SIGCONT) == 0);
+  } else {
+    CHECK(raise(SIGSTOP) == 0);
+  }
+  CHECK(rankscan_barrier(world) == RANKSCAN_OK);
+  rankscan_close(group);
+  rankscan_close_data_set(input);
+}
+
 int main(int argument_count, char** arguments) {
   const rankscan_connect_options options = {.struct_size = sizeof(options), .on_idle = should_continue};
   CHECK(argument_count == 3 && chdir(arguments[2]) == 0 && rankscan_connect(&options, &world) == RANKSCAN_OK);
   if (strcmp(arguments[1], "disk_error") == 0) {
     check_disk_error();
+  } else if (strcmp(arguments[1], "interrupted_read") == 0) {
+    check_interrupted_read();
   } else { /* Only the leader runs tasks, and all of them would take hours. */
     rankscan_data_set* data_set = NULL;
     CHECK(write_set("input", kMaxTaskCount, request_interrupt, &data_set) == RANKSCAN_INTERRUPTED);
