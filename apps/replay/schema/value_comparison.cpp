@@ -100,7 +100,17 @@ bool may_be_same_number(std::string_view field, std::string_view value) {
   return false;
 }
 
+bool begins_with_iso_date(std::string_view text) {
+  constexpr std::string_view kForm = "0000-00-00";
+  return std::ranges::equal(text.substr(0, kForm.size()), kForm, {},
+                            [](char byte) { return is_digit(byte) ? '0' : byte; });
+}
+
 bool may_be_same_date(std::string_view field, std::string_view value, const BoundColumn& column, const Schema& schema) {
+  if (!column.declaration.roles.intersects({Role::kDate, Role::kTime}) && !begins_with_iso_date(field) &&
+      !begins_with_iso_date(value)) {
+    return false;
+  }
   const std::uint8_t layouts = schema.date_layout ? get_layout_bit(*schema.date_layout) : kAllDateLayouts;
   const auto parse_date = [&](std::string_view text) {
     const std::optional<EventTime> date =
@@ -179,8 +189,7 @@ ValueRelation compare_field(std::string_view field, std::string_view value, cons
   if (const std::optional<ValueRelation> relation = compare_values(field, value, column, schema)) return *relation;
   value = trim_field(value);
   const bool is_similar = has_similar_letters(field, value) || may_be_same_number(field, value) ||
-                          (column.declaration.roles.intersects({Role::kDate, Role::kTime}) &&
-                           may_be_same_date(field, value, column, schema));
+                          may_be_same_date(field, value, column, schema);
   return is_similar ? ValueRelation::kSimilar : ValueRelation::kDifferent;
 }
 

@@ -100,6 +100,8 @@ TEST(FilterSpellingTest, DatesAndNullsAreComparedByTheirMeaning) {
                   "refused");
   expect_relation("date", {{"15/03/2031", "2031-03-14"}, {"04/03/2031", "03/04/2031"}, {"05/04/2031", "13/04/2031"}},
                   "different");
+  expect_relation("expiry", {{"2031-03-14T00:00:00.000", "2031-03-14"}, {"14/03/2031", "2031-03-14"}}, "refused",
+                  make_schema(R"("expiry": "keep")"));
   expect_relation("note", {{"NULL", ""}, {"-", ""}}, "equal", make_schema(R"("note": "ignore")"));
 }
 
