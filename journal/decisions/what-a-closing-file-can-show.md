@@ -57,11 +57,12 @@ A converted file has the same limit for the keys that it has cancelled: such a t
 `RANKSCAN_SEED_FACTOR` multiplies the seeds.
 
 ## The cost of a conversion
-User and system time of `rankscan convert --ranks 4` on files of `generate_trades`, in five alternating runs on four cores of a machine with a load of 50:
+User and system time of `rankscan convert --ranks 4` on files of `generate_trades`, in five alternating runs on four cores of a machine with a load of 35:
 
 | Input | Release 0.4.0 | Now |
 |---|---|---|
-| 16 million rows, 64 books | 5.27 s (3.99 to 5.68) | 4.48 s (4.20 to 5.52) |
-| 8 million rows, about 50,000 books | 6.94 s (5.99 to 7.36) | 6.79 s (6.17 to 8.96) |
+| 16 million rows, 64 books | 3.86 s (3.80 to 4.22) | 3.98 s (3.95 to 4.25) |
+| 8 million rows, about 50,000 books | 6.67 s (5.56 to 6.95) | 6.33 s (6.30 to 6.84) |
 
-The medians differ by less than the noise.
+The medians differ by +3% and −5%, which is within the noise. The new build also has unrelated fixes. A night that opens with a
+closing file has [a further cost](../bugs/input/keyed-trades-under-another-date.md).
