@@ -23,6 +23,13 @@ bool is_forming(const HostedCommunicator& communicator) {
   return communicator.is_waiting() && !communicator.get_formation().has_had_epoch();
 }
 
+// The silence of a member's host after which a subgroup's recovery fails, so that its ranks recover the job, and the
+// host is replaced. It is kNever if the job could not replace that host.
+Nanoseconds get_recovery_silence_limit(const Membership& job, Relocation relocation) {
+  constexpr Nanoseconds kMinSilenceNs = 1'000'000'000;
+  return job.idle_hosts.empty() ? std::max(job.settings.get_takeover_delay(relocation), kMinSilenceNs) : kMinSilenceNs;
+}
+
 std::vector<Peer> list_neighbor_peers(const Formation& formation) {
   std::vector<Peer> peers;
   if (!formation.is_member()) return peers;
@@ -307,7 +314,7 @@ void AgentCore::on_tick(Nanoseconds now) {
   for (const auto& [id, communicator] : communicators_) {
     if (id != 0) update_sub_communicator(now, *communicator);
     communicator->on_tick(now);
-    is_split_pending |= id != 0 && is_forming(*communicator);
+    is_split_pending |= id != 0 && communicator->is_waiting();
   }
   if (!is_split_pending) {
     split_check_time_ = kNever;
@@ -373,8 +380,9 @@ void AgentCore::dispose_sub_communicators(Nanoseconds now) {
   });
 }
 
-// No call times out while all ranks wait in split(), so a lost host would not be taken over. The job's agent answers a
-// ping even if the host's ranks are late. Checks are counted instead of time, so a pause of this agent loses no host.
+// No call times out while all ranks wait in split() or in a subgroup's recover(), so a lost host would not be taken
+// over. The job's agent answers a ping even if the host's ranks are late. Checks are counted instead of time, so a
+// pause of this agent loses no host.
 void AgentCore::detect_loss_during_split(Nanoseconds now) {
   split_check_time_ = kNever;
   const JobSettings& settings = context_.settings.value();
@@ -382,9 +390,14 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
       settings.timeout_ns == kNever ? kSplitChecksWithoutTimeout : kSplitChecksPerTimeout;
   const std::map<std::uint64_t, int> earlier_counts = std::exchange(silent_check_counts_, {});
   for (const auto& [id, communicator] : communicators_) {
-    if (id == 0 || !is_forming(*communicator)) continue;
+    if (id == 0 || !communicator->is_waiting()) continue;
+    const bool is_recovery = !is_forming(*communicator);
+    const Nanoseconds silence_limit_ns =
+        get_recovery_silence_limit(*get_job().get_formation().get_membership(), get_condition().relocation);
+    if (is_recovery && silence_limit_ns == kNever) continue;
     // The job's decision names only the first rank that has left.
-    if (const EpochDriver* const epoch = get_job().get_epoch(); epoch != nullptr && epoch->get_decision()) {
+    if (const EpochDriver* const epoch = get_job().get_epoch();
+        !is_recovery && epoch != nullptr && epoch->get_decision()) {
       for (auto& [peer, query] : make_departure_queries(*communicator, now / get_split_check_interval(settings))) {
         context_.platform.send_message(make_message(id, peer, std::move(query)));
       }
@@ -396,6 +409,11 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
         context_.platform.send_message(make_message(0, peer, Ping{}));
       }
       if (count <= kQuietCheckCount + max_silent_check_count) continue;
+      if (is_recovery) {
+        if ((count - kQuietCheckCount) * get_split_check_interval(settings) >= silence_limit_ns)
+          communicator->record_lost_member(fmt::format("host {} is silent", peer.host_id));
+        continue;
+      }
       tracker_.record_timeout();
       // The failure of the job's epoch ends the split, unless a closure has ended that epoch already.
       get_job().on_hosts_lost(now, [&peer](const Peer& host) { return host.incarnation == peer.incarnation; });
