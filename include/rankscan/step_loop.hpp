@@ -10,6 +10,8 @@
 // also defines the result for a rounding operator, and for a program of `fold` and `apply`.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
@@ -88,13 +90,13 @@ class TypedParameters : public Base {
   [[gnu::hot]] StepProgram::Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                       const StepProgram::Parameters& candidate) final {
     Value value = get_parameters_(step, cast_elements<const T>(carry));
-    if (candidate != nullptr && get_value(candidate.get()) == value) {
+    if (candidate != nullptr && is_same_value(get_value(candidate.get()), value)) {
       return candidate;
     }
     return std::make_shared<const Value>(std::move(value));
   }
   bool are_equal(const void* first_parameters, const void* second_parameters) final {
-    return get_value(first_parameters) == get_value(second_parameters);
+    return is_same_value(get_value(first_parameters), get_value(second_parameters));
   }
   bool clear_padding(std::span<std::byte> vector) noexcept final {
     for (T& element : cast_elements<T>(vector)) detail::clear_padding(element);
@@ -126,10 +128,21 @@ class TypedParameters : public Base {
   static const Value& get_value(const void* parameters) noexcept { return *static_cast<const Value*>(parameters); }
 
  private:
+  // operator== may ignore a field that fold reads, or the sign of a zero.
+  bool is_same_value(const Value& first, const Value& second) {
+    if (!(first == second)) return false;
+    if constexpr (HasValueBytes<Value> && !std::is_empty_v<Value>) {
+      return std::ranges::equal(get_value_bytes(first, comparison_buffers_[0]),
+                                get_value_bytes(second, comparison_buffers_[1]));
+    }
+    return true;
+  }
+
   GetParameters& get_parameters_;
   bool has_element_function_ = false;
   bool has_step_function_ = false;
   std::vector<std::byte> byte_buffer_;
+  std::array<std::vector<std::byte>, 2> comparison_buffers_;
 };
 
 template <typename T, typename GetParameters, typename Fold, typename Apply>
