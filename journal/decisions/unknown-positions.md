@@ -45,3 +45,6 @@ Such a loop has one more barrier before `on_finish`, so that the survivors know 
 ## What it costs
 Programs that call `recover()` between two successful calls, or retry their first call by hand after a restart, now need `restore_mark(job)`.
 Six existing test programs did the former, and one the latter.
+
+A loop with `on_finish` and without an identity no longer survives a restart, a drain or an eviction in that callback. Six test programs were such loops,
+and now have an identity. The program that this protects against breaks a rule of the manual, and fails in every run without faults.

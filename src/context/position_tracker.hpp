@@ -110,6 +110,8 @@ class PositionTracker {
   [[nodiscard]] bool has_failed_call() const { return has_failed_call_; }
   // The number of recoveries that a new process of any rank has joined.
   [[nodiscard]] std::uint64_t get_restart_count() const { return restart_count_; }
+  // Calls of the family's other communicators, and creations of subgroups.
+  [[nodiscard]] std::uint64_t get_other_call_count() const { return get_call_counts().other_call_count; }
   [[nodiscard]] std::uint64_t get_started_sequence() const { return started_sequence_; }
   [[nodiscard]] bool has_started_call() const { return started_sequence_ != recovery_sequence_; }
   // After a recovery: no mark covers the latest loop, and no successful call proves that all ranks have left it.

@@ -11,6 +11,7 @@
 #include "input/drain_check.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/exception_status.hpp"
+#include "loop/recovery/attempt_counter.hpp"
 #include "loop/recovery/attempts.hpp"
 #include "loop/recovery/loop_entry.hpp"
 #include "loop/recovery/loop_scope.hpp"
@@ -25,8 +26,6 @@ namespace {
 
 using Attempt = std::function<std::vector<std::byte>(input::HostRounds&, input::HostNetwork&)>;
 
-// A broken link, or a task that always requests a recovery, fails every attempt.
-constexpr int kMaxTimeoutCount = 10;
 // The bits of an origin that depend only on the job and the members.
 constexpr std::uint64_t kWriterMask = UINT64_MAX << 40U;
 
@@ -124,17 +123,17 @@ class StageRunner {
     const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
     const bool has_finished_task = rounds_.get_activity().has_finished_task.exchange(false);
     const bool has_run_task = rounds_.get_activity().has_run_task.exchange(false);
-    const std::uint64_t host_set_id = detail::get_loop_state(communicator_).host_set_id;
-    if (std::exchange(host_set_id_, host_set_id) != host_set_id) timeout_count_ = 0;
+    timeouts_.record_hosts(detail::get_loop_state(communicator_).host_set_id);
     // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it. Only a
     // leader knows that.
     if (failure.code() != StatusCode::kTimeout || !network_->may_lead() || has_finished_task ||
         (has_run_task && !is_requested)) {
-      timeout_count_ = 0;
+      timeouts_.record_progress();
     }
-    if (++timeout_count_ < kMaxTimeoutCount) return true;
+    // A broken link, or a task that always requests a recovery, fails every attempt.
+    if (timeouts_.record_failure()) return true;
     throw std::runtime_error(fmt::format("{} consecutive attempts of the stage \"{}\" timed out; the last failure: {}",
-                                         timeout_count_, description_.name, failure.message()));
+                                         timeouts_.get_count(), description_.name, failure.message()));
   }
 
   Communicator& communicator_;
@@ -147,8 +146,7 @@ class StageRunner {
   // An Error of an attempt can come from the program, and then only this rank has it.
   bool is_in_attempt_ = false;
   std::optional<std::string> agreed_message_;
-  int timeout_count_ = 0;
-  std::uint64_t host_set_id_ = 0;  // Of the attempts that timeout_count_ counts.
+  loop::AttemptCounter timeouts_;
 };
 
 }  // namespace

@@ -13,4 +13,8 @@ the recovery, and a failed request that only `recover()` has waited for.
 
 **Fix and cost.** See [unknown positions](../../decisions/unknown-positions.md).
 
+## Equal loops without an identity
+This known issue had the same cause: a restarted rank joined at a position that the program had not named. It is now refused once its earlier process can
+have seen the loop's end.
+
 **Tests.** `PositionSweep`, `test_positions.py` and `EqualCallCounts.*`.

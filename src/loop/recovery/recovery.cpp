@@ -13,6 +13,7 @@
 #include "loop/recovery/attempt_counter.hpp"
 #include "loop/recovery/attempts.hpp"
 #include "loop/recovery/block_end.hpp"
+#include "loop/recovery/recovery_policy.hpp"
 #include "loop/recovery/result_log.hpp"
 
 namespace rankscan {
@@ -32,10 +33,11 @@ bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
 bool is_commit_mismatch(const Status& status) { return status.cause() == FailureCause::kDeferredWait; }
 
 Status recover_repeatedly(Communicator& communicator) {
+  loop::AttemptCounter counter;
   Status status;
   do {
     status = communicator.recover();
-  } while (status.is_transient());
+  } while (status.is_transient() && counter.record_failure());
   return status;
 }
 
@@ -70,6 +72,9 @@ class Block {
   // Throws std::runtime_error after too many failures without progress.
   void prepare_retry(const Status& failure) {
     if (is_first_in_epoch_) state_.position.record_block_retry();
+    // A rank that begins the attempt again would wait in a subgroup, where no exchange of positions reaches it.
+    has_repeating_rank_ |= failure.cause() == FailureCause::kRecoveryRequested || loop::is_process_lost(failure);
+    if (has_used_subgroup_ && has_repeating_rank_) return_epoch_.reset();
     const std::uint64_t restart_count = state_.position.get_restart_count();
     const bool has_restart = std::exchange(restart_count_, restart_count) != restart_count;
     if (failure_points_.insert(get_failure_point()).second || has_restart) counter_.record_progress();
@@ -92,8 +97,10 @@ class Block {
     const auto previous_call = get_latest_call();
     first_call_count_ = position.get_call_count();
     first_loop_count_ = position.get_position().loop_count;
+    const std::uint64_t other_call_count = position.get_other_call_count();
     position.record_attempt_start();
     attempt_();
+    has_used_subgroup_ = position.get_other_call_count() != other_call_count;
     has_made_call_ = get_latest_call() != previous_call;
     // The attempt has ignored a failure, which the next call returns again.
     if (!has_made_call_ || !position.has_failed_call()) return_epoch_ = communicator_.get_recovery_count();
@@ -112,7 +119,9 @@ class Block {
   detail::LoopState& state_;
   const std::function<void()>& attempt_;
   bool is_first_in_epoch_;
+  bool has_repeating_rank_ = false;
   bool has_made_call_ = false;                 // In the latest attempt that has returned.
+  bool has_used_subgroup_ = false;             // Likewise.
   std::optional<std::uint64_t> return_epoch_;  // The recovery count at that return, unless it must be repeated.
   std::uint64_t first_call_count_ = 0;         // At the start of the latest attempt, like the next count.
   std::uint64_t first_loop_count_ = 0;

@@ -8,21 +8,19 @@
 namespace rankscan::loop {
 namespace {
 
-// A step that is longer than the timeout fails in every attempt.
-constexpr int kMaxTimeoutCount = 10;
 // A restarted rank that has not learned the step yet leaves the report to the ranks that know it, if there are any.
-constexpr int kMaxTimeoutCountWithoutStep = kMaxTimeoutCount + 2;
-
-// The code also reports a live rank that has left the epoch after kNoQuorum.
-bool is_process_lost(const Status& failure) {
-  return failure.code() == StatusCode::kRankFailed && failure.cause() != FailureCause::kRecoverCalled;
-}
+constexpr int kMaxTimeoutCountWithoutStep = AttemptCounter::kMaxCount + 2;
 
 bool is_recovery_refused_by_closure(const Status& failure) {
   return failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kCommunicatorClosed;
 }
 
 }  // namespace
+
+// The code also reports a live rank that has left the epoch after kNoQuorum.
+bool is_process_lost(const Status& failure) {
+  return failure.code() == StatusCode::kRankFailed && failure.cause() != FailureCause::kRecoverCalled;
+}
 
 Status append_to_message(const Status& failure, std::string_view text) {
   return {failure.code(),
@@ -33,29 +31,28 @@ Status append_to_message(const Status& failure, std::string_view text) {
 }
 
 void RecoveryPolicy::record_start(std::uint64_t first_step) {
-  if (first_step > first_step_) timeout_count_ = 0;
+  if (first_step > first_step_) timeouts_.record_progress();
   first_step_ = first_step;
 }
 
 void RecoveryPolicy::record_missing_output(std::uint64_t missing_count) {
-  if (missing_count < missing_count_) timeout_count_ = 0;
+  if (missing_count < missing_count_) timeouts_.record_progress();
   missing_count_ = missing_count;
-}
-
-void RecoveryPolicy::record_hosts(std::uint64_t host_set_id) {
-  if (host_set_id != host_set_id_) timeout_count_ = 0;
-  host_set_id_ = host_set_id;
 }
 
 bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
   if (is_subgroup_ && is_process_lost(failure)) return false;
-  timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;
-  if (timeout_count_ < (first_step_ ? kMaxTimeoutCount : kMaxTimeoutCountWithoutStep)) return true;
+  if (failure.code() != StatusCode::kTimeout) {
+    timeouts_.record_progress();
+    return true;
+  }
+  // A step that is longer than the timeout fails in every attempt.
+  if (timeouts_.record_failure(first_step_ ? AttemptCounter::kMaxCount : kMaxTimeoutCountWithoutStep)) return true;
   const bool has_other_cause =
       failure.cause() == FailureCause::kBrokenLink || failure.cause() == FailureCause::kRecoveryRequested;
   // The cause comes last, because the message of a failed call has a limited length.
   throw std::runtime_error(
-      fmt::format("{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
+      fmt::format("{} consecutive attempts timed out {}{}; the last failure: {}", timeouts_.get_count(),
                   first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
                   has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }

@@ -5,10 +5,12 @@
 #include <optional>
 #include <string_view>
 
+#include "loop/recovery/attempt_counter.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan::loop {
 
+[[nodiscard]] bool is_process_lost(const Status& failure);
 Status append_to_message(const Status& failure, std::string_view text);
 
 class RecoveryPolicy {
@@ -19,9 +21,8 @@ class RecoveryPolicy {
   void record_start(std::uint64_t first_step);
   // Call it once they have also counted the output that is missing before that step.
   void record_missing_output(std::uint64_t missing_count);
-  // Call it before should_recover, with the LoopState::host_set_id of the failed attempt. The timeouts of other hosts
-  // do not count, because a silent host that has been replaced has caused them.
-  void record_hosts(std::uint64_t host_set_id);
+  // Call it before should_recover. See AttemptCounter.
+  void record_hosts(std::uint64_t host_set_id) { timeouts_.record_hosts(host_set_id); }
   // `step` is the first that this rank has not applied. Throws std::runtime_error, which is to fail the loop on all
   // ranks, after too many timeouts without progress.
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
@@ -31,9 +32,8 @@ class RecoveryPolicy {
  private:
   bool is_subgroup_;
   std::optional<std::uint64_t> first_step_;  // Of the latest attempt in this process that got so far.
-  int timeout_count_ = 0;                    // Consecutive ones, since the last progress.
+  AttemptCounter timeouts_;
   std::uint64_t missing_count_ = 0;
-  std::uint64_t host_set_id_ = 0;
 };
 
 }  // namespace rankscan::loop

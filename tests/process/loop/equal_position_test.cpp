@@ -220,6 +220,16 @@ TEST_F(EqualCallCounts, NewProcessesDoNotTakeAFinishedRunWithoutAnIdentityForThe
   });
 }
 
+// The new process has omitted the loop that its predecessor has recorded as finished, and calls the next one.
+TEST_F(EqualCallCounts, ARankThatRestartsAfterOnFinishDoesNotJoinALoopWithoutAnIdentity) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    DepositLoop loop{.deposit = job.get_recovery_count() + 1};
+    loop.options.on_finish = [&](const auto&... /*result*/) { kill_once(job, 1); };
+    EXPECT_THAT(catch_error([&] { loop.run_and_check(job); }).message(),
+                HasSubstr("give each loop its own output.identity"));
+  });
+}
+
 // The library gets the same calls and inputs as from a program that repeats its only scan without restore_mark().
 TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndMakeAnEqualOne) {
   run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {

@@ -56,8 +56,10 @@ class PositionSweep : public DepositLoopTest,
     return fmt::format("case{}-{}-rank{}", case_index, name, rank);
   }
 
-  void run_program(Communicator& job) {
+  // A restarted rank cannot connect if the others have been refused meanwhile.
+  void run_program() {
     const Status status = catch_error([&] {
+      Communicator job = Communicator::connect();
       if (get_kind() == CallKind::kPersistentSubgroup) subgroup_ = create_subgroup(job);
       const auto attempt = [&] { run_attempt(job); };
       get_style() == RetryStyle::kRunWithRecovery ? run_with_recovery(job, attempt).throw_if_failed()
@@ -153,10 +155,13 @@ TEST_P(PositionSweep, EachResultIsRightOrRefused) {
     if ((index + 1) % stride != 0 && std::ranges::count(fixed_cases, index) == 0) continue;
     if (!is_rank_process()) setenv(kCaseVariable, std::to_string(case_index = index).c_str(), 1);
     SCOPED_TRACE(fmt::format("case {}", case_index));
-    const Records records = run_on_ranks(launch, [&](Communicator& job) { run_program(job); });
-    ASSERT_EQ(records.size(), kRankCount);
-    const bool has_succeeded = records.at(0).back() == "success";
-    EXPECT_TRUE(has_succeeded || !must_finish()) << records.at(0).back();
+    const Records records = run_processes(
+        launch, [&] { run_program(); }, make_failing_job_wrapper());
+    // A rank that dies after the others have been refused is not restarted.
+    ASSERT_FALSE(records.empty());
+    const std::string& first_outcome = records.begin()->second.back();
+    const bool has_succeeded = first_outcome == "success";
+    EXPECT_TRUE(has_succeeded ? records.size() == kRankCount : !must_finish()) << first_outcome;
     for (const auto& [rank, outcomes] : records) {
       EXPECT_EQ(outcomes.back() == "success", has_succeeded) << "rank " << rank << ": " << outcomes.back();
       for (std::uint64_t step = 0; has_succeeded && step < kStepCount; ++step)
