@@ -11,3 +11,10 @@
 
 CI runs `history.night` and `history.night-model`. A job of the first has one kill, at the start of a stage or at any later moment, and no host returns. Pauses, partitions and restarts
 have durations whose effect depends on the machine's load, so they stay in `check-night`.
+
+| Campaign without the exemptions | Result |
+|---|---|
+| `--single-fault`, each pair of a fault and a stage twice | 156 of 156 |
+| `--night`, seeds 1 to 50, before a drain needed a release | 47 of 50. Two launchers started as the job ended, and had only 40 s to exit then. In one job a spare drained while the job waited for a partition |
+| `--night`, seeds 40 to 63, afterwards | 24 of 24 |
+| `--amended --repair`, seeds 200 to 213 | 9 of 14. In five, a host without ranks exited with 1 and said that the job was complete: with their new columns, the 300 books compress to 36 KB instead of 10 KB, and no longer fit the outcome |
