@@ -42,6 +42,8 @@ releases fewer hosts than that number, for as long as the hosts stay the same.
 - The sets of a subgroup are not handed over. A host that has had one exits with 1 from a drain.
 - A stop for lack of a majority still gives 143 on all hosts, whatever they store: the last of several staggered signals
   must not turn a stop into a failure.
+- With one copy of the output, a drain that meets a fault after the loop's final commit stops the job, with 1 on that host,
+  although the loop could copy the output. That was 1 of 50 small nights with a signal at a random time; the others finished.
 - A host behind a broken link, or with a failed disk, is not recalled.
 
 ## Cost

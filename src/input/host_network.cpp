@@ -1,10 +1,12 @@
 #include "input/host_network.hpp"
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
+#include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -309,6 +311,17 @@ std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator) {
   std::shared_ptr<HostNetwork> host_network = std::static_pointer_cast<HostNetwork>(network);
   host_network->set_reporter(detail::get_loop_state(communicator).reporter);
   return host_network;
+}
+
+// In the first epoch each set's own stage has located it. A program without sets needs no leaders or servers.
+void locate_sets_after_recovery(Communicator& communicator) {
+  if (communicator.get_recovery_count() == 0) return;
+  const std::shared_ptr<HostNetwork> network = get_host_network(communicator);
+  std::array has_sets{network->has_known_sets() ? 1 : 0};
+  communicator.all_reduce(has_sets, has_sets, make_max_operator<int>()).throw_if_failed();
+  if (has_sets[0] == 0) return;
+  HostRounds rounds(communicator, network->get_client(), {.throws_on_request = false});
+  network->synchronize(rounds);
 }
 
 JobRequest synchronize_data_sets(Communicator& communicator) {

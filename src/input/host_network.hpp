@@ -123,5 +123,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
 // Collective, for each attempt of a loop that reads a data set. It also waits while a read of any rank is blocked,
 // until that read's recover timeout or a request of the job, which it returns.
 JobRequest synchronize_data_sets(Communicator& communicator);
+// Collective, for each attempt of any other loop. Its functions may read sets too, and lost copies must be replaced.
+void locate_sets_after_recovery(Communicator& communicator);
 
 }  // namespace rankscan::input

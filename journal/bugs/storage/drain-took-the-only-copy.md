@@ -28,4 +28,4 @@ failed at its end for output that it had. The ranks now keep the loop's first id
 **Found by** a model tester of the core. After a recovery, a restarted rank that read a set in such a loop reported it as
 lost, and a lost host's copies were not replaced before a second loss. The condition was that of O18. Every loop now
 locates the sets after a recovery, if any rank has one, which costs one small call.
-**Test:** `DrainJob.ARestartedRankReadsADataSetInALoopWithoutInput`.
+**Test:** `LoopInput.ALoopWithoutInputReplacesLostCopiesAndItsMovedRanksReadThem`.

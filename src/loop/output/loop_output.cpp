@@ -29,6 +29,7 @@ storage::InputAccess make_input_access(const DataSet& input) {
 
 std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   const StepLoopOptions& options = context_.options;
+  if (!options.input) input::locate_sets_after_recovery(context_.communicator);
   if (options.output.directory.empty()) return options.step_count;
   if (!context_.store) {
     context_.store = std::make_unique<storage::OutputStore>(
@@ -136,7 +137,7 @@ void LoopOutput::save_checkpoint(const Snapshot& state) {
 storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint, bool is_final) {
   const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
   if (steps.is_empty())
-    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, !is_final);
+    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, !is_final, output_id_);
   return steps;
 }
 

@@ -1,4 +1,5 @@
-// The output directory of one loop on one rank. Without a directory, the methods only answer drains.
+// The output directory of one loop on one rank. Without a directory, the methods only answer drains and locate data
+// sets.
 #pragma once
 
 #include <functional>
@@ -44,6 +45,7 @@ class LoopOutput {
 
   LoopContext& context_;
   std::uint64_t directory_key_;
+  std::uint64_t output_id_ = 0;  // See report_copy_sets.
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::optional<ScopedLoopSignal> machine_signal_;
 };

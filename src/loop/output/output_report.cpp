@@ -61,13 +61,16 @@ std::vector<CopySet> group_by_disk(std::span<const StorageHost> disks) {
 }  // namespace
 
 void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
-                      bool is_maintained) {
+                      bool is_maintained, std::uint64_t& output_id) {
   const std::vector<StorageHost>& disks = store.get_disks();
   // One identity may be written to two directories, and neither replaces the other.
   const std::uint64_t seed = store.get_run_id() + detail::get_loop_state(communicator).member_hash;
-  CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(directory)), seed),
-                         .name = directory,
-                         .is_maintained = is_maintained};
+  // Rank 0 can move to a host with another path, and the loop's next report must still replace its earlier one.
+  std::array ids{output_id,
+                 communicator.rank() == 0 ? storage::compute_checksum(std::as_bytes(std::span(directory)), seed) : 0};
+  communicator.all_reduce(ids, ids, make_max_operator<std::uint64_t>()).throw_if_failed();
+  output_id = ids[0] != 0 ? ids[0] : ids[1];
+  CommittedOutput output{.output_id = output_id, .name = directory, .is_maintained = is_maintained};
   if (detail::Lane(communicator).describe_host().job_machine_count == 1) {
     output.copy_sets = group_by_disk(disks);
   } else {

@@ -75,7 +75,7 @@ std::vector<SweepCase> list_sweep_cases() {
             {0, "plan", true},
             {2, "loop without input step"},
             {0, "last loop step", true},
-            {1, "on_finish"}};
+            {0, "on_finish"}};
   }
   constexpr int kPointCount = 48;
   std::vector<SweepCase> cases;

@@ -112,6 +112,15 @@ TEST_F(LoopInput, AStopEndsTheWait) {
   }
 }
 
+TEST_F(LoopInput, ALoopWithoutInputReplacesLostCopiesAndItsMovedRanksReadThem) {
+  settings_["OWN_READER"] = "1";
+  start_job_until_steps(3);
+  destroy_host(1);
+  ASSERT_TRUE(wait_until([&] { return count_min_copies({0, 2}) == 2; }));
+  open_gate();
+  expect_result_and_output({0, 2});
+}
+
 TEST_F(LoopInput, ADrainCopiesTheOnlyCellsOfItsHost) {
   settings_["COPIES"] = "1";
   start_job_until_steps(3);

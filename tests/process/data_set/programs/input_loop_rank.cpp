@@ -75,9 +75,13 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
     if (progress.step_count < 5 || job.rank() != 0 || std::exchange(has_reported, true)) return;
     std::ofstream(control_directory / "tasks", std::ios::app) << "steps 0 host=0 pid=0\n";
   };
+  // With SET_OWN_READER, the loop has no input, and its step function reads the cells.
+  std::optional<rankscan::DataSetReader> reader;
+  if (!get_text("OWN_READER").empty()) reader = input.make_reader();
   rankscan::StepLoop loop(job, rankscan::make_operator("line", Line{}, &compose_lines, {.is_exact = true}),
-                          {.partition_count = std::stoull(get_text("PARTITIONS", "0")),
-                           .input = input,
+                          {.step_count = reader ? kStepCount : 0,
+                           .partition_count = reader ? kPartitionCount : std::stoull(get_text("PARTITIONS", "0")),
+                           .input = reader ? std::nullopt : std::optional(input),
                            .output = output_options,
                            .on_start = [](std::uint64_t step) { std::fprintf(stderr, "first step %lu\n", step); },
                            .on_progress = on_progress});
@@ -85,7 +89,8 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
       loop.run({Line{.offset = get_text("LOCAL_INITIAL").empty() || job.rank() != 0 ? 0U : 1U}},
                [&](const rankscan::StepContext& context, std::span<Line> state, rankscan::StepOutput& output) {
                  const std::vector<Line> lines = make_cell(context.step, context.partition);
-                 if (!std::ranges::equal(context.input, std::as_bytes(std::span(lines)))) std::puts("WRONG cell");
+                 const auto cell = reader ? reader->read(context.step, context.partition) : context.input;
+                 if (!std::ranges::equal(cell, std::as_bytes(std::span(lines)))) std::puts("WRONG cell");
                  for (const Line& line : lines) state[0] = compose_lines(state[0], line);
                  output.append_record(state[0].offset);
                  output.add_to_digest(state[0].offset);
