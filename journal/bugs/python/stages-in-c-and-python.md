@@ -10,7 +10,8 @@
 | A task that held the GIL got its rank killed as hung | `on_idle` waited for the GIL inside a call | The stage runs on its own thread, and the calling thread only runs signal handlers | `check_task_that_holds_the_gil` |
 | A read of an unreachable cell ignored Ctrl-C and its task's end until the recover timeout | The bindings' readers had no stop token | They wait in intervals of 20 ms, and check the thread's task and the signals | `check_interrupted_read`, `c_api.interrupted_read` |
 
-The tests cause the `RecoveryRequest` by a disk error, which needs no second launcher. The tester's script, with SIGTERM to one of three launchers, passes too.
+The tests cause the `RecoveryRequest` by a disk error, which needs no second launcher. The tester's script, with SIGTERM to one of three launchers, passes too once its loops have an identity,
+which a restart in `on_finish` [now needs](../../decisions/unknown-positions.md) in every language.
 
 **Rejected.** Taking the GIL only if a signal is pending would still block under a periodic timer. A new C function to report an `errno` would leave existing programs failing.
 A stale `errno` can cost one host its ranks; the task then fails on another.
