@@ -48,6 +48,6 @@ releases fewer hosts than that number, for as long as the hosts stay the same.
 
 ## Cost
 
-Nothing without a drain or a recovery, except two small calls at a loop's commit and after its `on_finish`. A drain whose
+Nothing without a drain or a recovery, except one small call at a loop's commit. A drain whose
 epoch fails, or that finds a task with the only file, takes one more recovery and 0.5 s. Each rank keeps the commit record
 of every durable set that is not removed, and the leaders inspect those after each recovery.

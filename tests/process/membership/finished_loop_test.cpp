@@ -328,6 +328,19 @@ TEST_F(ClusterFinishedLoop, ARebootOfBothHostsOfACopySetFailsTheJob) {
   expect_exit_status({1, 2}, 1);
 }
 
+using KnownIssueFinishedLoop = ClusterFinishedLoop;
+
+// The ranks exit without a declaration, and status 0 of a signalled host's ranks is no success.
+TEST_F(KnownIssueFinishedLoop, ADrainDuringOnFinishDoesNotStopTheJob) {
+  start_program(3, {"request"}, "--takeover-after auto");
+  ASSERT_TRUE(wait_for_log(0, "on_finish has begun on 3 hosts", 2));
+  signal_launcher(2, SIGTERM);
+  ASSERT_TRUE(wait_for_log(0, "the loop has returned", 2));
+  open_gate();
+  const int exit_status = wait_for_exit(0).exit_status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 143");
+}
+
 TEST_F(ClusterFinishedLoop, ADrainOfTheLastCopyStopsTheJob) {
   ASSERT_NO_FATAL_FAILURE(finish_loop(5, {"subgroup", "calls"}, kTakeoverOptions));
   signal_launcher(4, SIGTERM);

@@ -4,6 +4,7 @@
 // - declare: It declares the job complete at its end.
 // - early: Only rank 0 waits for GATE.
 // - finish: Rank 0 waits for GATE in on_finish too.
+// - request: Rank 0 waits in on_finish for GATE or a request of the job.
 // - hold: The subgroup waits in on_start until that file is gone.
 // - later: It waits for GATE in a stage of tasks in on_finish, and the loop then checks its output.
 // - move: It renames its output directory after the loop.
@@ -84,6 +85,15 @@ class Program {
       options.on_finish = [&](auto& /*summary*/, auto /*carry*/) {
         fmt::print("on_finish has begun\n");
         if (communicator.rank() == 0) wait_for_gate();
+      };
+    }
+    if (has_option("request")) {
+      options.on_finish = [&](auto& /*summary*/, auto /*carry*/) {
+        fmt::print("on_finish has begun on {} hosts\n", communicator.get_host_count());
+        while (communicator.rank() == 0 && !exists(gate_) &&
+               communicator.poll_job_request() == rankscan::JobRequest::kNone) {
+          ::usleep(kPollIntervalUs);
+        }
       };
     }
     if (has_option("later")) {
