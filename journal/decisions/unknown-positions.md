@@ -48,3 +48,14 @@ Six existing test programs did the former, and one the latter.
 
 A loop with `on_finish` and without an identity no longer survives a restart, a drain or an eviction in that callback. Six test programs were such loops,
 and now have an identity. The program that this protects against breaks a rule of the manual, and fails in every run without faults.
+
+## Results
+The sweep has three ranks and two steps. In each gap between calls, each rank does nothing, throws after the call, throws before the next one, or dies.
+With `RANKSCAN_SWEEP_STRIDE=1`, `PositionSweep` ran 30 programs in 5,760 jobs, and `test_positions.py` ran 8 in 1,536. No result was mixed. CI runs two or three
+cases of each program.
+
+Its first run found a slow refusal. A rank that began the attempt again waited in `create_subgroup` for the recover timeout, while the others waited at the
+block's end. Ranks whose attempt has used subgroups now repeat it after a request or a lost process.
+
+A scan of 8 integers on one rank took 216 to 218 ns, against 197 to 200 ns in release 0.4.0. On four ranks it took 544 to 615 ns, against 568 to 636 ns.
+Each figure is the best of ten series of 50,000 calls, from three alternating runs on a shared machine. The new build had other changes too.
