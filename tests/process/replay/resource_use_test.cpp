@@ -1,0 +1,147 @@
+// Memory, disk space and reads should grow no faster than a job needs. See journal/bugs/tests/open-bugs.md.
+#include <gtest/gtest-spi.h>
+
+#include "replay/host_directories.hpp"
+
+namespace rankscan::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class KnownIssueResourceUse : public HostDirectories {
+ protected:
+  // As programs/report_usage.cpp defines them.
+  struct Usage {
+    std::uint64_t peak_bytes = 0;
+    std::uint64_t read_bytes = 0;
+    std::uint64_t written_bytes = 0;
+  };
+
+  // The command must fail with `expected_error`, or succeed if that is empty.
+  Usage measure_command(const std::string& words, const std::string& expected_error = "") {
+    wrappers_[0] = {get_program_path("report_usage"), get_path(0, "usage")};
+    const ProcessResult result = run_on_machine(words);
+    EXPECT_EQ(result.exit_status, expected_error.empty() ? 0 : 1) << result;
+    EXPECT_THAT(result.standard_error, testing::HasSubstr(expected_error));
+    Usage usage;
+    EXPECT_TRUE(std::ifstream(get_path(0, "usage")) >> usage.peak_bytes >> usage.read_bytes >> usage.written_bytes);
+    return usage;
+  }
+
+  // Writes trades.csv, and returns its size.
+  std::uint64_t write_rows(const std::string& header, int row_count,
+                           const std::function<std::string(int)>& make_row) const {
+    std::string text = header + '\n';
+    for (int row = 0; row < row_count; ++row) text += make_row(row) + '\n';
+    write_file({0}, "trades.csv", text);
+    return text.size();
+  }
+
+  static std::uint64_t sum_file_sizes(const fs::path& directory) {
+    std::uint64_t byte_count = 0;
+    for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+      if (entry.is_regular_file()) byte_count += entry.file_size();
+    }
+    return byte_count;
+  }
+};
+
+TEST_F(KnownIssueResourceUse, VerificationReadsTheEventsAtMostTwice) {
+  write_file({0}, "trades.csv", make_trades(0, 400'000));
+  ASSERT_EQ(run_on_machine("convert trades.csv shards --ranks 256 --steps 40").exit_status, 0);
+  const std::uint64_t plain_bytes = measure_command("replay -n 2 --partitions 256 --trades shards").read_bytes;
+  const std::uint64_t verified_bytes =
+      measure_command("replay -n 2 --partitions 256 --trades shards --verify").read_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(verified_bytes, 3 * plain_bytes), "verified_bytes");
+}
+
+// Both files exceed the limit in line 65,538.
+TEST_F(KnownIssueResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
+  const auto measure_refusal = [&](int row_count) {
+    write_rows("account,symbol,side,quantity,price", row_count,
+               [](int row) { return fmt::format("C{},ACME,buy,1,1", row); });
+    return measure_command("replay -n 1 --trades trades.csv", "65536 books").written_bytes;
+  };
+  const std::uint64_t short_file_bytes = measure_refusal(70'000);
+  const std::uint64_t long_file_bytes = measure_refusal(400'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(long_file_bytes, short_file_bytes * 3 / 2), "long_file_bytes");
+}
+
+TEST_F(KnownIssueResourceUse, AMergeByTimeDoesNotHoldAllLongRowsAtOnce) {
+  const std::uint64_t input_bytes = write_rows("time,symbol,side,quantity,price,message", 12'000, [](int row) {
+    return fmt::format("2031-03-14T10:00:00.{0:06}Z,ACME,buy,1,1,{0:x>8000}", row);
+  });
+  const Usage usage =
+      measure_command("replay -n 1 --cores 1 --steps 200 --trades trades.csv --keep-column message --merge-by time");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(usage.peak_bytes, input_bytes * 3 / 4), "peak_bytes");
+}
+
+// The third line decides the refusal.
+TEST_F(KnownIssueResourceUse, TheRowsOfAFrequentKeyAreNotAllSentToOneTask) {
+  const std::uint64_t input_bytes =
+      write_rows("trade id,symbol,side,quantity,price", 200'000, [](int) { return "T1,ACME,buy,1,1"; });
+  const std::uint64_t written_bytes =
+      measure_command("replay -n 1 --trades trades.csv --output output", "line 3").written_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(written_bytes, input_bytes), "written_bytes");
+}
+
+// The guide to a night says to provide 250 bytes for each trade.
+TEST_F(KnownIssueResourceUse, ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  constexpr int kRowCount = 20'000;
+  constexpr int kChainCount = 40;
+  write_rows("exec id,exec ref id,status,symbol,side,quantity,price", kRowCount, [](int row) {
+    const std::string amendment = row < kChainCount ? ",Trade" : fmt::format("T{},Trade Correct", row - kChainCount);
+    return fmt::format("T{},{},ACME,buy,{},187.25", row, amendment, row % 997 + 1);
+  });
+  set_fault({0}, {"block", "write", "/output/events/"});
+  start_command(0, "replay -n 1 --trades trades.csv --output output");
+  ASSERT_TRUE(wait_for_fault());
+  const std::uint64_t row_bytes = sum_file_sizes(get_path(0, "output/events.tmp")) / kRowCount;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_bytes, 250), "row_bytes");
+}
+
+TEST_F(KnownIssueResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  const auto measure_follower = [&](int book_count) {
+    write_rows("symbol,side,quantity,price", 65'536,
+               [&](int row) { return fmt::format("S{},buy,1,1", row % book_count); });
+    set_fault({0}, {"block", "open", ".rankscan-", "replay-worker"});
+    remove(get_marker_path());
+    start_command(0, "replay -n 2 --steps 1 --trades trades.csv --closing closing.csv");
+    EXPECT_TRUE(wait_for_fault());
+    const std::string status = read_file(fmt::format("/proc/{}/status", find_rank_process(*launchers_[0], 1)));
+    kill_host(0);
+    return std::stoi(find_matches(status, R"(RssAnon:\s*(\d+))").at(0)) / 1024;
+  };
+  const int added_mib = measure_follower(65'536) - measure_follower(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(added_mib, 16), "added_mib");
+}
+
+// With the limit of 2^20 partitions, one step creates a million files.
+TEST_F(KnownIssueResourceUse, PartitionsShareFiles) {
+  constexpr int kPartitionCount = 64;
+  const std::string words =
+      fmt::format("replay -n 1 --generate 640 --steps 1 --partitions {} --output output", kPartitionCount);
+  ASSERT_EQ(run_on_machine(words).exit_status, 0);
+  const std::size_t file_count = hash_files(get_path(0, "output")).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(file_count, kPartitionCount), "file_count");
+}
+
+// A rank keeps the files of up to 64 partitions open.
+TEST_F(KnownIssueResourceUse, TheDescriptorLimitThatTheLauncherNamesSuffices) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
+#endif
+  write_file({0}, "trades.csv", make_trades(0));
+  const auto run_with_limit = [&](const std::string& limit) {
+    wrappers_[0] = {"prlimit", "--nofile=" + limit};
+    return run_on_machine("replay -n 1 --partitions 64 --trades trades.csv --output output");
+  };
+  const ProcessResult result =
+      run_with_limit(find_matches(run_with_limit("20").standard_error, R"(require (\d+))").at(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Too many open files");
+}
+
+}  // namespace
+}  // namespace rankscan::test

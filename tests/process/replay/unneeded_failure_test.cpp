@@ -1,0 +1,74 @@
+// Jobs and hosts that fail, or report a failure badly, although they have all that they need. See
+// journal/bugs/tests/open-bugs.md.
+#include <gtest/gtest-spi.h>
+
+#include "replay/host_directories.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+using KnownIssueReplayJob = HostDirectories;
+
+TEST_F(KnownIssueReplayJob, EventsThatAreLostWithAllTheirHostsAreConvertedAgain) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0, 1, 2}, "trades.csv", make_trades(0));
+  set_fault({2}, {"block", "write", "/output/part-"});
+  start_job({0, 1, 2}, "replay -n 3 --trades trades.csv --output output --output-copies 1 --recover-timeout 5s");
+  ASSERT_TRUE(wait_for_fault());
+  kill_host(2);
+  const ProcessResult result = wait_for_job();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "host has an intact copy of partition");
+}
+
+TEST_F(KnownIssueReplayJob, ASpareWithoutTheTradeFileGetsLongBooksFromTheJob) {
+  std::string trades = "symbol,side,quantity,price\n";
+  for (std::uint32_t book = 1; book <= 8000; ++book) {
+    trades += fmt::format("S{},buy,{},1\n", book, book * 2'654'435'761U % 999'983 + 1);
+  }
+  write_file({0}, "trades.csv", trades);
+  block_closing_file(0);
+  const std::string words = "replay -n 1 --trades trades.csv --closing closing.csv";
+  start_job({0}, words);
+  start_command(1, words + make_job_options(1, std::nullopt));
+  ASSERT_TRUE(wait_for_message(1, "waits as a spare"));
+  EXPECT_THAT(Subprocess({"cat", get_path(0, "closing.csv")}).wait().standard_output, HasSubstr("S8000,"));
+  ASSERT_EQ(wait_for_host(0).exit_status, 0);
+  const ProcessResult result = wait_for_host(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "trades.csv");
+}
+
+// No host remains that could tell it the outcome, so it waits for all of --recover-timeout.
+TEST_F(KnownIssueReplayJob, AHostThatStartsAfterTheEndLearnsThatTheJobHasSucceeded) {
+  const std::string words = "replay -n 3 --generate 100 --start-timeout 500ms --closing ../closing.csv";
+  for (const int host : {0, 1}) start_command(host, words + make_job_options(3, host));
+  ASSERT_EQ(wait_for_job().exit_status, 0);
+  const ProcessResult result = run_on_machine(words + " --recover-timeout 1s" + make_job_options(3, 2), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "--recover-timeout");
+}
+
+TEST_F(KnownIssueReplayJob, AnInvalidRowGivesOnlyItsOwnMessage) {
+  write_file({0}, "trades.csv", make_trades(0) + "X,S0,buy,many,1\n");
+  const ProcessResult result = run_on_hosts({0}, "replay -n 1 --trades trades.csv");
+  ASSERT_THAT(result.standard_error, HasSubstr("trades.csv: line 2002"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.standard_error, testing::Not(HasSubstr("is not restarted"))),
+                          "is not restarted");
+}
+
+// Host 0 has the limit that its launcher requires, and host 1 could take all ranks.
+TEST_F(KnownIssueReplayJob, ATakeoverRespectsTheDescriptorLimitOfEachHost) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
+#endif
+  wrappers_[0] = {"prlimit", "--nofile=82"};
+  block_closing_file(1);
+  start_job({0, 1, 2}, "replay -n 150 --generate 1500 --steps 1 --closing closing.csv");
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  kill_host(2);
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Too many open files");
+}
+
+}  // namespace
+}  // namespace rankscan::test
