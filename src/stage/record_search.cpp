@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "context/loop_state.hpp"
 
 namespace rankscan::stage {
@@ -28,9 +26,11 @@ void gather_set_statuses(const input::LeaderContext& context, const std::filesys
   const std::string path = storage::Directory(storage::get_kernel_file_system(), directory).get_path();
   std::map<std::uint64_t, std::size_t> indices;  // By origin.
   std::vector<input::SetStatus> own_statuses;
-  for (const RecordSummary& summary : summaries | std::views::join) {
-    if (indices.try_emplace(summary.origin_id, own_statuses.size()).second) {
-      own_statuses.push_back(context.network.get_set_history()->get_status(path, summary.origin_id));
+  for (const std::vector<RecordSummary>& host_summaries : summaries) {
+    for (const RecordSummary& summary : host_summaries) {
+      if (indices.try_emplace(summary.origin_id, own_statuses.size()).second) {
+        own_statuses.push_back(context.network.get_set_history()->get_status(path, summary.origin_id));
+      }
     }
   }
   std::vector<input::SetStatus> statuses = own_statuses;
@@ -38,13 +38,17 @@ void gather_set_statuses(const input::LeaderContext& context, const std::filesys
     std::ranges::transform(statuses, others, statuses.begin(),
                            [](auto own, auto other) { return std::max(own, other); });
   }
-  for (RecordSummary& summary : summaries | std::views::join) summary.status = statuses[indices[summary.origin_id]];
+  for (std::vector<RecordSummary>& host_summaries : summaries) {
+    for (RecordSummary& summary : host_summaries) summary.status = statuses[indices[summary.origin_id]];
+  }
 }
 
 bool is_obsolete(const RecordSummary& summary, std::span<const std::vector<RecordSummary>> summaries) {
-  return summary.status == input::SetStatus::kRemoved ||
-         std::ranges::any_of(summaries | std::views::join,
-                             [&](const RecordSummary& other) { return input::is_replaced_by(summary, other); });
+  const auto has_replacement = [&](const std::vector<RecordSummary>& others) {
+    return std::ranges::any_of(others,
+                               [&](const RecordSummary& other) { return input::is_replaced_by(summary, other); });
+  };
+  return summary.status == input::SetStatus::kRemoved || std::ranges::any_of(summaries, has_replacement);
 }
 
 std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext& context, const std::string& path,
