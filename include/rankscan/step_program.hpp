@@ -81,8 +81,6 @@ struct StepLoopOptions {
   std::function<void(const StepLoopProgress&)> on_progress{};
   // Called with the result; again if a rank fails before all ranks have returned from it. It may make collective calls.
   std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> on_finish{};
-  // For a language binding: its on_finish calls no function of the program, which thus cannot record the loop's end.
-  bool is_on_finish_internal = false;
 
   // The parameters of all ranks are those that get_parameters returns on rank 0. Ranks then reuse parameters, and hosts
   // can omit carries. A rank that computes other bytes gives kMismatch. It needs ProgramTraits::has_parameter_bytes.

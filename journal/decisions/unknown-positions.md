@@ -38,16 +38,12 @@ A new process that omits a finished loop and calls an equal one makes the same c
 | Option | Verdict |
 |---|---|
 | Refuse every restart in a loop without an identity | It breaks the simplest program of the manual for every fault |
-| Refuse only where the earlier process can have learned of the loop's end | Chosen. That is after `on_finish` has begun, or while the survivors wait at the end of a block. In all other cases the survivors have reached the second loop, which is refused |
-
-Such a loop has one more barrier before `on_finish`, so that the survivors know even if they miss the last batch's outcome.
+| Refuse once `on_finish` has begun | Built, with one more barrier, and removed in review. The manual promises that `on_finish` is repeated if a rank dies in it. Six test programs and a reproducer of another bug stopped surviving a restart or a drain. The program that it protects breaks a rule of the manual, and fails in every run without faults |
+| Refuse while the survivors wait at the end of a block | Chosen. In the other cases, except `on_finish`, the survivors have reached the second loop, which is refused |
 
 ## What it costs
 Programs that call `recover()` between two successful calls, or retry their first call by hand after a restart, now need `restore_mark(job)`.
 Six existing test programs did the former, and one the latter.
-
-A loop with `on_finish` and without an identity no longer survives a restart, a drain or an eviction in that callback. Six test programs were such loops,
-and now have an identity. The program that this protects against breaks a rule of the manual, and fails in every run without faults.
 
 ## Results
 The sweep has three ranks and two steps. In each gap between calls, each rank does nothing, throws after the call, throws before the next one, or dies.

@@ -96,7 +96,6 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   RunIdentity program_identity = output.identity;
   std::erase_if(program_identity, [](const auto& parameter) { return parameter.first == kInputName; });
   configuration.has_identity = storage::has_program_parameter(program_identity);
-  configuration.has_finish_callback = options.on_finish && !options.is_on_finish_internal;
   add_settings(output.identity);
   add_settings({{"step count", std::to_string(options.step_count)},
                 {"carry size in bytes", std::to_string(carry_bytes)},

@@ -24,7 +24,6 @@ struct LoopConfiguration {
   std::uint64_t settings_hash = 0;
   std::uint64_t result_hash = 0;  // Of the settings that determine the result.
   bool has_identity = false;
-  bool has_finish_callback = false;
   std::optional<std::uint64_t> initial_checksum{};  // Set if all ranks must have the same initial carry.
 };
 

@@ -217,7 +217,6 @@ JobRequest LoopRunner::agree_on_halt_request() {
 }
 
 void LoopRunner::deliver_result(bool is_stopped) {
-  if (!is_stopped) entry_.announce_result();
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
   const std::uint64_t failed_epoch_hash = detail::Lane::get_failed_epoch_hash();
   const bool must_audit = context_.options.checks_output_after_finish && !is_stopped;

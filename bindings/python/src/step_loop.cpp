@@ -140,7 +140,6 @@ class LoopRun {
       };
     }
     // Always set, because it can make a call, and a program may pass on_finish on one rank only.
-    options_.is_on_finish_internal = on_finish_.is_none();
     options_.on_finish = [this, &ranks = communicator_.get_communicator()](const StepLoopSummary& summary,
                                                                            std::span<const std::byte> carry) {
       is_stop_unexpected_ = summary.is_stopped && !does_any_rank_expect_stop(ranks);

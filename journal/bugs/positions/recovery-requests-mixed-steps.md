@@ -14,7 +14,7 @@ the recovery, and a failed request that only `recover()` has waited for.
 **Fix and cost.** See [unknown positions](../../decisions/unknown-positions.md).
 
 ## Equal loops without an identity
-This known issue had the same cause: a restarted rank joined at a position that the program had not named. It is now refused once its earlier process can
-have seen the loop's end.
+This known issue had the same cause: a restarted rank joined at a position that the program had not named. It is now refused at the end of a block, and
+remains [a limit](../../decisions/limits-of-opaque-programs.md) for a restart in `on_finish`.
 
 **Tests.** `PositionSweep`, `test_positions.py` and `EqualCallCounts.*`.

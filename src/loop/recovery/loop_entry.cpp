@@ -143,7 +143,6 @@ bool LoopEntry::enter_loop() {
     share_initial_carry(summary);
     log_.record_entry();
     log_.set_finished_block_count(summary.finished_block_count);
-    has_ambiguous_callback_ = summary.has_ambiguous_callback != 0;
     is_delivered_ = summary.has_undelivered_loop == 0;
     // A restarted rank may have omitted the connections of finished loops.
     const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.value);
@@ -162,19 +161,8 @@ void LoopEntry::check_identity() const {
       "one; give each loop its own output.identity, or use marks");
 }
 
-// After the barrier, the ranks that survive this one know that its program may have the result.
-void LoopEntry::announce_result() {
-  if (!has_ambiguous_callback_) return;
-  has_announced_result_ = true;
-  communicator_.barrier().throw_if_failed();
-}
-
 PositionSummary LoopEntry::offer_position() try {
   const int rank = communicator_.rank();
-  const detail::LoopState& state = detail::get_loop_state(communicator_);
-  const bool has_ambiguous_callback = configuration_.has_finish_callback && !configuration_.has_identity &&
-                                      state.history->may_restart() && !state.is_subgroup &&
-                                      !state.position.get_state_size();
   LoopEntryOffer offer = describe_log(log_);
   offer.settings_hash = configuration_.settings_hash;
   offer.has_initial_carry = has_initial_carry_ ? 1U : 0U;
@@ -186,8 +174,6 @@ PositionSummary LoopEntry::offer_position() try {
                       .repetition_paths = make_value_range(repetition_path_, rank),
                       .initial_carries = make_value_range(configuration_.initial_checksum, rank),
                       .held_carries = make_value_range(initial_hash_, rank),
-                      .has_ambiguous_callback = has_ambiguous_callback ? 1U : 0U,
-                      .has_visible_loop_end = has_announced_result_ ? 1U : 0U,
                       .has_undelivered_loop = is_delivered_ ? 0U : 1U});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;

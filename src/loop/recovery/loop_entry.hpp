@@ -29,8 +29,6 @@ class LoopEntry {
   // ranks.
   [[nodiscard]] bool enter_loop();
   void record_last_step() { has_run_all_steps_ = true; }
-  // Collective, before a callback gives the loop's result to the program. Throws Error.
-  void announce_result();
   // This rank has reached the loop's final barrier, and only timeouts have followed. enter_loop() clears it unless all
   // ranks have it.
   void set_delivered(bool is_delivered) { is_delivered_ = is_delivered; }
@@ -59,8 +57,6 @@ class LoopEntry {
   std::optional<std::uint64_t> repetition_path_;
   bool has_initial_carry_ = false;
   bool has_run_all_steps_ = false;
-  bool has_ambiguous_callback_ = false;  // See PositionSummary.
-  bool has_announced_result_ = false;
   bool is_delivered_ = false;
   bool must_rewind_ = false;
 };

@@ -67,8 +67,6 @@ struct PositionSummary {
   OfferRange<LoopEntryOffer> block_logs{};    // The ResultLog of a rank of `block_ends`.
   OfferRange<ValueOffer> connections{};
   std::uint64_t finished_block_count = 0;  // The greatest ResultLog::get_finished_block_count().
-  // A rank that can restart gives on_finish to a loop without an identity.
-  std::uint64_t has_ambiguous_callback = 0;
   // The program of a process that has since died may have learned that the latest loop of the others has finished.
   std::uint64_t has_visible_loop_end = 0;
   std::uint64_t has_undelivered_loop = 0;  // A rank of `loops` lacks LoopEntry::is_delivered().

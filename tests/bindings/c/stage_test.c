@@ -82,11 +82,8 @@ static void check_disk_error(void) {
   has_faulty_disk = rankscan_get_rank(world) == 2 && rankscan_get_recovery_count(world) == 0;
   rankscan_data_set* input = NULL;
   CHECK(write_set("input", kTaskCount, write_index, &input) == RANKSCAN_OK);
-  const rankscan_identity_entry name = {"loop", "count"};
-  const rankscan_output_options output = {.struct_size = sizeof(output), .identity = &name, .identity_count = 1};
   const rankscan_step_loop loop = {.struct_size = sizeof(loop),
                                    .operation = rankscan_get_builtin_operator(RANKSCAN_SUM, RANKSCAN_INT64),
-                                   .output = &output,
                                    .on_finish = write_report,
                                    .step = count_bytes,
                                    .input = input};

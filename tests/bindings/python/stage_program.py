@@ -198,9 +198,8 @@ def check_disk_error_in_a_callback():
         job.barrier()
 
     write_task = make_faulty_task(fail_write)
-    loop = rankscan.StepLoop(job, rankscan.SUM, input=write_set("input"), on_finish=write_report,
-                             output=rankscan.OutputOptions("output", identity={"loop": "count"}))
-    result = loop.run_steps([0], add_one)
+    result = rankscan.StepLoop(job, rankscan.SUM, input=write_set("input"), on_finish=write_report).run_steps(
+        [0], add_one)
     assert result.carry[0] == TASK_COUNT * job.size and job.get_host_count() == 2
 
 

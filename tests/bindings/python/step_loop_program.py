@@ -210,8 +210,7 @@ def check_killed_ranks():
         world.barrier()
 
     recovery_counts = []
-    output = rankscan.OutputOptions("output", identity={"day": "1"})
-    result = run_loop(apply=apply_or_die, output=output, on_finish=finish_or_die,
+    result = run_loop(apply=apply_or_die, output=rankscan.OutputOptions("output"), on_finish=finish_or_die,
                       on_start=lambda step: recovery_counts.append(world.get_recovery_count()))
     assert world.get_recovery_count() == 2 and rankscan.OutputReader("output").read() == check_result(result)
 

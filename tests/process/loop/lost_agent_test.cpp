@@ -28,7 +28,7 @@ class LostAgent : public DepositLoopTest {
   }
 
   void expect_recovery(const std::function<void(Communicator&, DepositLoop&)>& add_fault) const {
-    DepositLoop loop = DepositLoop{}.add_identity(0);
+    DepositLoop loop;
     loop.options.output.directory = directory / "output";
     run_on_ranks("-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
       add_fault(communicator, loop);

@@ -231,8 +231,7 @@ void run_stages(rankscan::Communicator& job) {
     check_set(job, set);
   } else {
     const auto on_finish = [&](const rankscan::StepLoopSummary&, std::span<const std::byte>) { check_set(job, set); };
-    rankscan::StepLoop(job, rankscan::make_sum_operator<int>(),
-                       {.step_count = 3, .output = {.identity = {{"loop", "check"}}}, .on_finish = on_finish})
+    rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 3, .on_finish = on_finish})
         .run({0}, [](const rankscan::StepContext&, std::span<int> sum, rankscan::StepOutput&) { ++sum[0]; });
   }
   if (get_text("GATE") == "end") {

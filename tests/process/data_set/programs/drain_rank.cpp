@@ -180,7 +180,7 @@ void run_job(Communicator& job) {
   pass_point("before the last loop");
   run_loop(job, "last loop",
            {.input = events,
-            .output = {.directory = get_host_path("output"), .identity = {{"loop", "last"}}, .copy_count = 1},
+            .output = {.directory = get_host_path("output"), .copy_count = 1},
             .on_finish =
                 [&](const rankscan::StepLoopSummary&, std::span<const std::byte>) {
                   poll_for_drain(job);

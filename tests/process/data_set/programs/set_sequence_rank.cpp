@@ -71,8 +71,7 @@ void write_nested_passes(Communicator& job) {
   run_in_stage(job, "first", [&] { write_passes(10); });
   run_in_stage(job, "second", [&] { write_passes(20); });
   const auto on_finish = [&](const rankscan::StepLoopSummary&, std::span<const std::byte>) { write_passes(30); };
-  rankscan::StepLoop(job, rankscan::make_sum_operator<int>(),
-                     {.step_count = 1, .output = {.identity = {{"loop", "passes"}}}, .on_finish = on_finish})
+  rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 1, .on_finish = on_finish})
       .run({0}, [](const rankscan::StepContext&, std::span<int>, rankscan::StepOutput&) {});
 }
 
