@@ -11,11 +11,13 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 - [A core for each rank: slice the vector instead of the ranks](decisions/sliced-lanes.md)
 - [A host that is added during a job](decisions/added-hosts.md)
+- [A host that is lost after the loop's last barrier](decisions/loss-after-the-last-barrier.md)
 - [A loop is entered, re-entered and committed in few calls](decisions/loop-entry.md)
 - [A loop's result depends on its partitions, not on its processes](decisions/partitions.md)
 - [A majority admits a replacement without an epoch](decisions/admission-of-learners.md)
 - [A newer clang-tidy, because the checks took most of the CI's time](decisions/time-of-the-linter.md)
 - [A rank's working set, when 128 ranks share a core](decisions/working-set.md)
+- [A second job after lost or restored state is a limit](decisions/second-job-after-lost-state.md)
 - [A step loop between hosts keeps four long batches in flight](decisions/stalled-hosts.md)
 - [A step loop verifies its states instead of trusting its options](decisions/loop-verification.md)
 - [Agreement on an overlay](decisions/overlay-agreement.md)
@@ -131,6 +133,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The planner's cost model](decisions/cost-model.md)
 - [The processor time of the second copy](decisions/cost-of-a-copy.md)
 - [The Python binding: cost and safety of a call](decisions/python-binding.md)
+- [The release that a drain needs](decisions/release-of-draining-hosts.md)
 - [The remaining wrong results of calls, loops and processes](decisions/remaining-wrong-results-of-calls.md)
 - [The replay as a chain of stages](decisions/staged-replay.md)
 - [The replay's output and recovery](decisions/replay-recovery.md)
@@ -145,20 +148,26 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The usual rows are converted by column](decisions/column-conversion.md)
 - [The view change: choosing a coordinator at 1,000 hosts](decisions/view-change.md)
 - [The whole night on 64 machines](decisions/the-night-on-64-machines.md)
+- [The wrong results that no change can remove](decisions/limits-of-opaque-programs.md)
 - [Trade input](decisions/trade-file.md)
 - [Trades are applied from their packed columns, and maps are sent without decimal zeros](decisions/cost-of-a-step.md)
 - [Two copies of the output, and a commit record](decisions/two-copies-of-the-output.md)
+- [Two needless failures that no protocol can avoid](decisions/late-agents-and-lost-votes.md)
+- [Unknown positions are unequal by construction](decisions/unknown-positions.md)
 - [Vectorizing the replay's fold and hash](decisions/vectorized-kernel.md)
 - [Verifying a replay on all hosts](decisions/distributed-verification.md)
 - [Waiting when ranks do not outnumber cores](decisions/spinning.md)
+- [What a closing file can show](decisions/what-a-closing-file-can-show.md)
 - [What a closing file records](decisions/closing-file-columns.md)
 - [What positions, verification, schemas and the new formats cost together](decisions/cost-of-the-explicit-facts.md)
 - [What the ranks of a machine add to a lockstep step](decisions/lockstep.md)
 - [When the canonical tree is the default](decisions/canonical-tree.md)
 - [When the eviction of a slow host pays](decisions/when-an-eviction-pays.md)
 - [Where the manual promises less than the brief](decisions/promise-limits.md)
+- [Which C structures the library accepts (C9)](decisions/c-abi.md)
 - [Which MPI calls to execute](decisions/mpi-short-calls.md)
 - [Which wrong books a reader can prevent](decisions/what-a-reader-can-know.md)
+- [Whose files a data set's are](decisions/origin-of-a-data-set.md)
 
 ## Bugs
 
@@ -174,6 +183,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A hidden mismatch, and a commit without a quorum](bugs/calls/second-faults.md)
 - [A host gave up while its call had time left](bugs/calls/early-no-quorum.md)
 - [A late member missed the refusal of a subgroup](bugs/calls/late-member-missed-a-refusal.md)
+- [A long call split a group of short ones](bugs/calls/long-call-split-a-group.md)
+- [A lost host was not replaced while the others recovered a subgroup (H3)](bugs/calls/subgroup-recovery-blocked-a-takeover.md)
 - [A NaN in one field disabled the comparison of the whole element](bugs/calls/nan-hides-other-fields.md)
 - [A rank that hangs or dies while its subgroup recovers](bugs/calls/hung-rank-in-a-subgroup.md)
 - [A rank that slept between start and wait got all ranks blamed](bugs/calls/late-wait-blames-all.md)
@@ -208,11 +219,23 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The wait for an earlier request revoked a subgroup's failure](bugs/calls/earlier-request-revoked-a-failure.md)
 - [Two timeouts without a fault: not reproduced](bugs/calls/timeouts-without-a-fault.md)
 
+### Data sets
+
+- [Calls that were taken for each other](bugs/data-sets/identity-of-a-call.md)
+- [Damaged cells counted as copies](bugs/data-sets/damaged-copies.md)
+- [Removals that took another call's set](bugs/data-sets/removal-by-key.md)
+- [What a conversion replaced, removed or adopted](bugs/data-sets/directories-of-a-conversion.md)
+
 ### Trade files
 
+- [`--duplicates skip` discarded a first cancellation](bugs/input/cancellation-of-a-skipped-copy.md)
+- [`--output-copies 1` still needed two machines in the conversion](bugs/input/single-copy-needed-two-machines.md)
+- [`--side-value` was ignored for a converted file](bugs/input/side-value-for-a-converted-file.md)
 - [A cancellation hid a trade in two converted files](bugs/input/cancellation-of-a-trade-in-two-converted-files.md)
 - [A cancellation missed a distant or converted trade](bugs/input/cancellation-of-a-distant-trade.md)
 - [A check of the six fixes for undeclared facts](bugs/input/check-of-the-declared-facts.md)
+- [A chmod of the trade files failed the night](bugs/input/chmod-failed-the-night.md)
+- [A closing file forgot times that its books had reached](bugs/input/closing-times-went-backwards.md)
 - [A converted day and its export with another identifier column both applied](bugs/input/export-with-another-identifier-column.md)
 - [A converted file forgot its books' contracts and ISINs](bugs/input/converted-files-forgot-their-instruments.md)
 - [A converted file lost the checks of its CSV rows](bugs/input/converted-files-lost-their-checks.md)
@@ -227,6 +250,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A placeholder hid a multiplier or an account](bugs/input/placeholder-in-a-trade.md)
 - [A repeated cancellation missed the copy of its trade](bugs/input/repeated-cancellation-missed-its-trade.md)
 - [A repeated identifier with an exponent counted twice](bugs/input/identifier-with-exponent.md)
+- [A reversal applied twice, or undid less than its trade](bugs/input/reversals-across-nights.md)
 - [A reversal with a negative debit was a second purchase](bugs/input/negative-debit.md)
 - [A rolling conversion refused a trade that was booked again](bugs/input/rebooking-in-a-rolling-conversion.md)
 - [A second test of the trade reader](bugs/input/second-test-of-the-reader.md)
@@ -240,6 +264,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A trade date after the first rows was not checked](bugs/input/late-trade-date.md)
 - [A trade with two identifiers was known by only one](bugs/input/trade-with-two-identifiers.md)
 - [Ambiguous trade files](bugs/input/ambiguous-files.md)
+- [Amendments whose values were not compared](bugs/input/values-of-amendments.md)
 - [An identifier in another letter case counted twice if both files mixed cases](bugs/input/identifier-case-in-mixed-files.md)
 - [An independent check of the column converter and of Parquet input](bugs/input/check-of-the-fast-paths-and-parquet.md)
 - [An independent check of the trade reader](bugs/input/independent-check.md)
@@ -248,34 +273,41 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An unrelated amount confirmed a price in cents](bugs/input/unrelated-amount-confirmed-a-price.md)
 - [Cancellations across conversions](bugs/input/cancellations-across-conversions.md)
 - [Columns that were assumed to be harmless](bugs/input/unused-columns.md)
+- [Comment and footer rules dropped trades (I3)](bugs/input/comments-dropped-trades.md)
 - [Comments and subtotals were data, and an accounting zero was none](bugs/input/comments-subtotals-and-accounting-zeros.md)
 - [Comparing identifiers took too much space](bugs/input/space-for-comparing-identifiers.md)
 - [Currencies, accounts and symbols that were compared only within one spelling](bugs/input/currencies-and-owners.md)
 - [Days with 17-digit times were refused as overlapping](bugs/input/seventeen-digit-times.md)
 - [Dropped rows, opening files and damaged input](bugs/input/truncated-and-dropped-input.md)
-- [`--duplicates skip` discarded a first cancellation](bugs/input/cancellation-of-a-skipped-copy.md)
 - [EIO on one host's trade file failed all hosts](bugs/input/unreadable-trade-file.md)
 - [Exits of the amount check](bugs/input/amount-check.md)
+- [Facts that a file states were dropped (I2, I7, I8, I13, I16, I24, I25, J29)](bugs/input/stated-facts-were-dropped.md)
 - [Facts that the reader assumed](bugs/input/undeclared-facts.md)
+- [Filters missed spellings and hid amendments (I4, I5, I22)](bugs/input/filters-missed-spellings-and-hid-amendments.md)
+- [Five invalid options gave status 1](bugs/input/invalid-options-with-status-1.md)
 - [Gathered shares could not be converted](bugs/input/gathered-shares-lacked-identifiers.md)
 - [Hosts with late shards did not check the amounts](bugs/input/late-shards-skipped-the-amounts.md)
+- [Keyed trades counted twice under another date](bugs/input/keyed-trades-under-another-date.md)
 - [Netted accounts that differed only in empty fields repeated a split](bugs/input/empty-fields-of-netted-accounts.md)
 - [New checks of the reader missed similar files](bugs/input/gaps-in-new-checks-of-the-reader.md)
 - [New checks of the reader refused valid files](bugs/input/valid-files-that-new-checks-refused.md)
 - [One column hid another of its kind](bugs/input/columns-that-hide-others.md)
 - [Opening books of another account were accepted](bugs/input/one-account-column-hid-another.md)
+- [Opening files were not read as trade files are](bugs/input/opening-files-as-users-write-them.md)
 - [Ordinary columns were refused](bugs/input/ordinary-columns-refused.md)
 - [Other columns contradicted a split or a dividend](bugs/input/contradicted-corporate-actions.md)
 - [Overlapping exports applied a trade twice](bugs/input/overlap-without-equal-identifiers.md)
 - [Refusals of files that release 0.3 read correctly](bugs/input/needless-refusals.md)
 - [Relaxed checks of netted accounts, ratios and second amounts accepted wrong files](bugs/input/netted-accounts-ratios-and-second-amounts.md)
 - [Rows that counted twice, and cancellations of the wrong trade](bugs/input/repeated-and-cancelled-rows.md)
-- [`--side-value` was ignored for a converted file](bugs/input/side-value-for-a-converted-file.md)
+- [Six faults where files, options and exports meet](bugs/input/merges-keys-and-late-options.md)
 - [Statements in which a row is not one trade](bugs/input/broker-statements.md)
 - [The amount of an event without a quantity was not compared](bugs/input/amount-of-a-position.md)
+- [The files of unfinished writers were replayed (I6, I12)](bugs/input/unfinished-writers-were-replayed.md)
 - [The row table grew with the rows](bugs/input/unbounded-row-table.md)
 - [The sign of an amount was not compared](bugs/input/amount-signs.md)
 - [The stored signatures of files were incomplete](bugs/input/incomplete-file-signatures.md)
+- [Three checks took quadratic time on valid input](bugs/input/three-quadratic-loops.md)
 - [Times less than 238 ns apart counted as equal](bugs/input/nanosecond-times.md)
 - [Times that passed the order check without being compared](bugs/input/incomparable-times.md)
 - [Two books became one, and one became two](bugs/input/identity-of-a-book.md)
@@ -288,15 +320,18 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 - [A failed verification named only the step](bugs/loop/failure-named-no-rank.md)
 - [A false `is_in_place` promise gave wrong output with default options](bugs/loop/loop-false-in-place-promise.md)
+- [A lack of memory for a predicted carry failed the loop (L9, and a case of C13)](bugs/loop/lack-of-memory-in-a-prediction.md)
 - [A one-way partition at the entry of a subgroup's loop failed the job](bugs/loop/partition-at-the-entry-of-a-loop.md)
 - [A partition and a killed rank failed a subgroup's loop permanently](bugs/loop/partition-and-kill-in-a-subgroup-loop.md)
 - [A partition in a loop's final barrier failed a healthy job](bugs/loop/partition-at-the-end-of-a-loop.md)
 - [A rounding operator on more than 1 MiB relied on `is_element_wise`](bugs/loop/long-rounding-vector-was-cut.md)
 - [A valid retry of a subgroup's loop was refused if its carry had an empty optional](bugs/loop/union-bytes-in-a-result-hash.md)
+- [A wrong prediction was accepted if `operator==` ignored a field (J17)](bugs/loop/parameters-equality-ignored-a-field.md)
 - [An independent check of `step`, partitions and data sets](bugs/loop/independent-check-of-stages.md)
 - [An independent check of the step loop's verification](bugs/loop/independent-check.md)
 - [C operators without a value mask disabled two restart checks](bugs/loop/c-operators-without-a-mask.md)
 - [Rank 0 did not check a dense chained step if `get_parameters` had no captures](bugs/loop/rank-0-skipped-its-parameters.md)
+- [The recomputation of lost output did not call on_start](bugs/loop/recomputation-without-on-start.md)
 - [The sign of a zero was ignored too often in C++, and too rarely in Python](bugs/loop/sign-of-zero.md)
 - [The step loop did not check a false `is_exact`](bugs/loop/loop-false-exactness.md)
 - [The step loop reused parameters that it had not checked](bugs/loop/loop-stale-parameters.md)
@@ -308,8 +343,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 - [A backup of hard links kept its votes](bugs/membership/hard-linked-state-backup.md)
 - [A drain prevented the eviction of a failed disk](bugs/membership/drain-prevented-an-eviction.md)
-- [A drain removed the last copy of a shard](bugs/membership/drain-of-the-last-copy.md)
 - [A drain removed the last copy of a shard, with shares for other hosts](bugs/membership/drain-with-other-shares.md)
+- [A drain removed the last copy of a shard](bugs/membership/drain-of-the-last-copy.md)
 - [A drain that no majority acknowledged ended the replay on all hosts](bugs/membership/unacknowledged-drain-stopped-the-job.md)
 - [A drained host exited before its subgroup had agreed on the failure](bugs/membership/vote-of-a-drained-host.md)
 - [A draining spare with the last copy left during a takeover](bugs/membership/draining-spare-leaves-during-a-takeover.md)
@@ -319,6 +354,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A host with the only copy of its output said that it was a spare](bugs/membership/restarted-host-reports-being-a-spare.md)
 - [A job needed `--force-new-job` after an agent had never stored its state](bugs/membership/unstored-agent.md)
 - [A job resumed after a majority without state had run a second one](bugs/membership/second-job-after-a-majority-lost-its-state.md)
+- [A job waited for a host that it had quarantined](bugs/membership/job-waited-for-its-own-quarantine.md)
 - [A job with a start timeout never started if node 0 spelled its address differently](bugs/membership/witnesses-refused-node-zero.md)
 - [A launcher waited forever for a state directory that blocked at its start](bugs/membership/blocked-state-directory.md)
 - [A link that drops most datagrams passed the probes](bugs/membership/lossy-link.md)
@@ -342,6 +378,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Open: a replaced host loses its vote if its agent restarts before a store](bugs/membership/displaced-voter-changes-its-identifier.md)
 - [Open: new launchers wait for an earlier job that started without a host](bugs/membership/wait-for-a-job-that-started-without-a-host.md)
 - [Partly open: one host's resource limit fails the job at a takeover](bugs/membership/resource-limit-at-a-takeover.md)
+- [Rebooted hosts discarded a job that a spare still ran](bugs/membership/reboot-discarded-a-running-job.md)
 - [The metrics server read a rank's request, and no job formed](bugs/membership/restart-hang.md)
 - [Two first memberships leave a job without voters](bugs/membership/two-first-memberships.md)
 
@@ -361,6 +398,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Jobs of mpiexec were merged, or split into jobs of one rank](bugs/mpi/unidentified-mpiexec-jobs.md)
 - [`mlockall` populated the sparse shared memory](bugs/mpi/mlockall-populated-shared-memory.md)
 - [`mlockall` through libc's handle bypasses the MPI library](bugs/mpi/mlockall-through-libc-handle.md)
+- [MPI did not know the communicator or the waiter of a nonblocking call](bugs/mpi/request-without-a-communicator.md)
 - [MPI ranks took different routes for one call](bugs/mpi/mpi-route-divergence.md)
 - [MPI: invalid arguments, sparse datatypes and finalization](bugs/mpi/mpi-argument-errors.md)
 - [MPI_Init hung if a host could not resolve rank 0's name](bugs/mpi/mpi-unresolved-host.md)
@@ -372,6 +410,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The MPI library's defaults lacked the promises](bugs/mpi/mpi-defaults.md)
 - [The MPI progress thread kept an earlier rounding mode](bugs/mpi/mpi-progress-thread-rounding.md)
 - [The progress thread's stack exceeded `ulimit -l`](bugs/mpi/progress-thread-exceeded-lock-limit.md)
+- [The recover timeout limited the first call of an MPI communicator](bugs/mpi/first-call-under-the-recover-timeout.md)
 - [Two concurrent jobs of an MPI launcher combined their inputs](bugs/mpi/two-jobs-of-an-mpi-launcher.md)
 - [Two MPICH jobs combined their inputs if no rank could find its proxy](bugs/mpi/hidden-mpich-proxy.md)
 
@@ -380,18 +419,24 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A late rank gave `kNoQuorum` on slow links](bugs/network/late-report-on-slow-links.md)
 - [A lost host gives `kNoQuorum` on slow links (open)](bugs/network/lost-host-on-slow-links.md)
 - [A partition that ends shortly before the deadline times a call out (open)](bugs/network/partition-that-ends-near-the-deadline.md)
+- [A TCP connection never changed its keys](bugs/network/tcp-keys-never-changed.md)
 - [An outage during the calibration was kept as the network's latency](bugs/network/outage-during-calibration.md)
 - [Connections without the key blocked a shard server](bugs/network/connections-without-the-key.md)
+- [On virtual links, an MTU black hole made short calls time out](bugs/network/marker-in-an-oversized-batch.md)
 - [Open: timeouts on a slow path that drops large datagrams](bugs/network/slow-path-with-a-lower-mtu.md)
 - [Replayed datagrams began a subgroup's old epoch again](bugs/network/subgroup-epoch-replay.md)
 
 ### The replay
 
+- [`--closing` replaced a dangling link, and refused a new output directory](bugs/night/closing-file-destination.md)
 - [A closing file name of over 218 bytes fails](bugs/night/long-closing-file-name.md)
 - [A directory without its manifest needed --steps](bugs/night/step-count-without-a-manifest.md)
+- [A host exited with 0 beside a stale marker or missing export files](bugs/night/status-0-beside-stale-or-missing-files.md)
 - [A host with a trade file could not join hosts with its shards](bugs/night/unequal-default-step-counts.md)
 - [A host without ranks recreates a closing file that was moved](bugs/night/moved-closing-file-is-recreated.md)
+- [A joining host passed the identity, and then failed the job or wrote another night's books](bugs/night/identity-omitted-what-ranks-compare.md)
 - [A launcher waited without a limit for its closing file](bugs/night/blocked-closing-file-of-a-launcher.md)
+- [A lost host's old directory set the step count](bugs/night/step-count-of-another-run.md)
 - [A majority started without the host that had a further file](bugs/night/majority-started-with-a-shorter-list.md)
 - [A paused host overwrote a later job's closing file](bugs/night/late-host-overwrites-a-closing-file.md)
 - [A paused host's closing write fails a later job](bugs/night/stale-host-fails-a-later-job.md)
@@ -401,6 +446,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A resume accepted an earlier release's mix of two book counts](bugs/night/mixed-counts-of-generated-books.md)
 - [A resume exported the keys and kept columns of an earlier delivery](bugs/night/resume-kept-old-annotations.md)
 - [A resume with another rank count and an empty disk](bugs/night/resumed-step-count.md)
+- [A running host with other input counted as absent](bugs/night/running-host-with-other-input-counted-as-absent.md)
 - [A slewed clock looked like congestion, and `EOPNOTSUPP` like a cache miss](bugs/night/slewed-clocks-and-cached-shards.md)
 - [A verification did not wait `--recover-timeout` for a missing shard](bugs/night/verification-did-not-wait-for-a-shard.md)
 - [An incomplete copy of a file was read although another host had all of it](bugs/night/incomplete-copy-was-read.md)
@@ -408,12 +454,16 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An independent check of the key ranges, the leaders' stages, the groups, early suspicion and the Parquet pages](bugs/night/check-of-the-redesigned-stages.md)
 - [An independent check of the whole night](bugs/night/independent-check.md)
 - [An option without a value, and files that `--closing` replaced](bugs/night/missing-option-values-and-closing-files.md)
-- [`--closing` replaced a dangling link, and refused a new output directory](bugs/night/closing-file-destination.md)
+- [Copies of a trade file were compared only as a side effect of parsing](bugs/night/copies-were-compared-only-while-parsing.md)
 - [Formatting the result of many books exceeded the timeout](bugs/night/formatting-many-books-timed-out.md)
 - [One full disk failed the night](bugs/night/one-full-disk-failed-the-night.md)
 - [One host's lost input directory failed the job](bugs/night/lost-shard-manifest.md)
 - [Repeating a replay without --resume printed three errors](bugs/night/repeated-replay-printed-three-errors.md)
+- [The export removed files by their prefix, and trusted copied identifiers](bugs/night/export-removed-files-by-their-prefix.md)
+- [The fees of stored events depended on the ranks of the replay that wrote them](bugs/night/default-steps-of-stored-events.md)
 - [The replay's exit status was decided locally](bugs/night/replay-outcome.md)
+- [The runbook's list omitted trade files that are symbolic links](bugs/night/runbook-list-omitted-links.md)
+- [Three ordinary faults defeated the Slurm and systemd recipes](bugs/night/slurm-and-systemd-recipes.md)
 - [Two needless failures at the limits of a book's 128 bits](bugs/night/books-at-their-range-limits.md)
 
 ### Positions
@@ -431,12 +481,15 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A restarted rank got the outcome of another loop](bugs/positions/loop-wrong-record.md)
 - [A restarted rank joined the loop of a later connection](bugs/positions/loops-on-several-connections.md)
 - [A subgroup whose ranks had all restarted repeated day 1 during the others' day 2](bugs/positions/restarted-subgroup-repeats-a-day.md)
+- [A subgroup's members and a mark's type were not compared (H1, C2)](bugs/positions/members-and-types-not-compared.md)
 - [An ordinary timeout disabled the check of restarted subgroups](bugs/positions/slow-subgroup-disabled-the-check.md)
 - [Counting a rank's finished subgroup loops cannot detect a repetition (open)](bugs/positions/counting-subgroup-loops.md)
 - [Independent check of positions and marks](bugs/positions/independent-check.md)
 - [Loops with equal settings were taken for one another](bugs/positions/equal-loops.md)
 - [Open: the handover of loop records needs direct links to a majority](bugs/positions/handover-needs-direct-links.md)
+- [Ranks that left an epoch by themselves compared equal (H8, H9, and the skipped first call)](bugs/positions/recovery-requests-mixed-steps.md)
 - [Restarted subgroups were not checked after connect()](bugs/positions/no-subgroup-check-after-connect.md)
+- [`run_with_recovery` had mixed outcomes, no bound, and needless mismatches (H5, H2, H4)](bugs/positions/outcome-of-run-with-recovery.md)
 - [Subgroup loops were compared by their identities alone](bugs/positions/subgroup-loops-compared-by-identity.md)
 - [Subgroups mixed the days of different initial states](bugs/positions/initial-state.md)
 - [The check of restarted subgroups overwrote a batch's view](bugs/positions/subgroup-check-overwrote-a-view.md)
@@ -491,6 +544,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 - [A call overwrote the fields outside a NumPy view](bugs/python/python-multi-field-view.md)
 - [A dictionary whose order differs between ranks fails a Python loop (open)](bugs/python/python-dictionary-order.md)
+- [A loop misjudged where an exception came from (a case of C13, and two known issues)](bugs/python/arrival-of-a-signal.md)
 - [A program's `signal.py` failed every Python step loop](bugs/python/python-shadowed-signal-module.md)
 - [A Python call read a strided view of an incomplete request's output](bugs/python/python-copies-a-pending-output.md)
 - [A Python loop accepted a mispredicted step whose parameters differed outside their fields](bugs/python/python-parameter-attributes.md)
@@ -501,23 +555,31 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Every Python loop counted as named](bugs/python/python-loops-counted-as-named.md)
 - [`fold` got an unequal copy of a parameter that is compared by identity](bugs/python/python-identity-parameters.md)
 - [Padded records inside a payload field were refused as an output](bugs/python/python-records-in-a-payload-field.md)
+- [Stages in C and Python lost requests, interrupts and disk errors (C4, C6, C12)](bugs/python/stages-in-c-and-python.md)
 - [`sys.exit()` in a mispredicted fold ended the job](bugs/python/python-exit-in-a-speculated-step.md)
 - [The loop evaluated a cached property that the program never read](bugs/python/python-unread-cached-property.md)
 - [The NumPy example read corrupt records](bugs/python/numpy-example-corrupt-copy.md)
+- [The Python package dropped parts of an array's meaning (C3, C5, C13)](bugs/python/arrays-lost-their-meaning.md)
 - [The Python step loop took an event of one rank for one of all ranks](bugs/python/python-loop-local-events.md)
 
 ### Storage
 
+- ["Saved" passed output that was missing](bugs/storage/saved-over-a-gap.md)
+- [A copy counted although the disk had reported its loss](bugs/storage/copies-that-were-not-durable.md)
 - [A deeply nested manifest crashed its readers](bugs/storage/nested-manifest.md)
 - [A directory of another run counted for this one](bugs/storage/directory-of-another-run.md)
 - [A drain counted the shards on a failed disk](bugs/storage/drain-counted-shards-on-a-failed-disk.md)
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
+- [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
 - [A job completed without a finished loop's output if no recovery followed the fault](bugs/storage/output-lost-without-a-recovery.md)
 - [A job failed although all ranks ran one command line with --resume](bugs/storage/resume-on-all-ranks-was-refused.md)
 - [A job failed if only some hosts had `--resume`](bugs/storage/resume-on-only-some-hosts.md)
 - [A job of several loops succeeded without the output of its earlier loops](bugs/storage/loop-earlier-output.md)
 - [A job refused its own output directory](bugs/storage/own-directory-after-restarts.md)
 - [A job refused the directory that its first host had created](bugs/storage/origin-of-a-lost-first-host.md)
+- [A new directory forgot that release 0.3 had started its run](bugs/storage/new-directory-of-an-earlier-run.md)
+- [A reader could take an outdated size for a part file's end](bugs/storage/cached-size-of-a-part-file.md)
+- [A reader returned another partition's block](bugs/storage/misdirected-block.md)
 - [A recomputer that blocks](bugs/storage/blocked-recomputer.md)
 - [A repair used the state logs of the other step division](bugs/storage/state-logs-of-another-division.md)
 - [A replay exited with 0 after it had lost output during --verify](bugs/storage/output-lost-during-verify.md)
@@ -530,21 +592,26 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Each resume on a full disk consumed the space that had been freed](bugs/storage/resume-on-a-full-disk.md)
 - [Finds of the campaign of whole nights](bugs/storage/campaign-of-nights.md)
 - [Ignoring --resume hid a second run](bugs/storage/resume-hid-a-second-run.md)
+- [One file without read permission failed a reader that had another copy](bugs/storage/unreadable-copy.md)
 - [One hung disk failed the whole replay](bugs/storage/hung-disk-failed-the-replay.md)
 - [Only one host reported a replaced disk](bugs/storage/replaced-disk-on-one-host.md)
 - [Open: one replay gets two run ids after an upgrade](bugs/storage/two-run-ids-after-an-upgrade.md)
 - [Output that was whole only in the page cache](bugs/storage/output-on-the-device.md)
 - [Races in the model of storage faults](bugs/storage/races-in-the-fault-model.md)
+- [Readers of one run got different metadata](bugs/storage/metadata-of-a-resume.md)
+- [Readers omitted what a later job had stored](bugs/storage/outdated-commit-record.md)
 - [`records --check` could not confirm that a run is complete](bugs/storage/unfinished-run-passes-check.md)
-- ["Saved" passed output that was missing](bugs/storage/saved-over-a-gap.md)
+- [Release 0.3 misread a run that a later release had continued](bugs/storage/rollback-after-a-resume.md)
 - [Ten timeouts ended a repair that was making progress](bugs/storage/timeouts-during-a-repair.md)
 - [The broadcast of a state log timed out in every epoch](bugs/storage/state-log-on-a-slow-link.md)
+- [The copies followed the launchers at the start, not the machines](bugs/storage/machines-that-hold-copies.md)
 - [The job's outcome did not depend on the output of its finished loops](bugs/storage/loop-finished-output.md)
 - [The tests that the move to data sets changed or removed](bugs/storage/check-of-the-tests-changed-for-data-sets.md)
 - [ThreadSanitizer took reused addresses for races](bugs/storage/thread-sanitizer-and-mremap.md)
 
 ### The end of a job
 
+- ["rank 1865 exited with status 0" after a result: not reproduced](bugs/termination/exit-message-after-resume.md)
 - [A declaration was lost when its hosts rebooted](bugs/termination/declaration-lost-in-a-reboot.md)
 - [A disk that failed in a stop cost the checkpoint](bugs/termination/failed-disk-in-a-stop.md)
 - [A host that has missed an outcome can prevent a later start](bugs/termination/forgotten-outcome.md)
@@ -557,12 +624,12 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A stop saved no checkpoint if a spare took over during it](bugs/termination/stop-with-a-spare.md)
 - [An independent check of the job's termination](bugs/termination/independent-check.md)
 - [Faults and signals at the end of a job](bugs/termination/faults-at-the-end-of-a-job.md)
-- ["rank 1865 exited with status 0" after a result: not reproduced](bugs/termination/exit-message-after-resume.md)
 - [`rankscan stop` ended at a first address that was in no job](bugs/termination/stop-with-several-addresses.md)
 - [`rankscan stop` exited with 0, and the job ran on](bugs/termination/unconfirmed-stop.md)
 - [`rankscan stop` exited with 1 although it had stopped all waiting hosts](bugs/termination/stop-of-many-waiting-hosts.md)
 - [`rankscan stop` failed the job after a finished host had rebooted](bugs/termination/stop-after-the-reboot-of-a-finished-host.md)
 - [`rankscan stop` reported success although a listed host had not answered](bugs/termination/stop-with-a-silent-address.md)
+- [Statuses that a host could not know](bugs/termination/statuses-that-a-host-could-not-know.md)
 - [The reboot of a finished host failed the job](bugs/termination/reboot-of-a-finished-host.md)
 - [The status was that of a rank whose `recover()` on a subgroup had failed](bugs/termination/root-cause-after-a-failed-subgroup-recovery.md)
 - [The status was that of a secondary failure on a subgroup](bugs/termination/root-cause-on-a-subgroup.md)
@@ -576,4 +643,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Faults that reached a replay late, or only in part](bugs/tests/late-faults-in-replay-tests.md)
 - [Four tests were near their timeouts on loaded cores](bugs/tests/tests-near-their-timeouts.md)
 - [Short margins and unobserved events in the tests of launchers, memberships and histories](bugs/tests/short-margins-in-the-cluster-tests.md)
+- [The night's checkers excused four kinds of defect](bugs/tests/exemptions-of-the-night-checkers.md)
+- [The open bugs, and the tests that are expected to fail](bugs/tests/open-bugs.md)
 - [Yields beside busy processes made jobs 100 times slower](bugs/tests/yields-beside-busy-processes.md)
