@@ -3,7 +3,7 @@
 ## Problem
 At 9d3dbe7 the README had 25 ways to a wrong result and 75 needless failures. After the redesigns, at b41038b4, it had 11 and 58, in the project's
 internal terms. Each row needed a decision, and two submissions had just been refused for one timing-dependent test each. So a fix was taken only if it was small,
-followed from an invariant and could add no race. [The page](../../docs/known-issues.md) has what remains.
+followed from an invariant and could add no race. [The README](../../README.md#known-issues) has what remains.
 
 ## Counts
 Numbers such as F7 are positions in the second table of 9d3dbe7, and N1 to N14 are the rows that b41038b4 had added, in its order.

@@ -167,7 +167,8 @@ ENDING_MUTATIONS = [
 # For loop_simulator --positions.
 POSITION_MUTATIONS = [
     Mutation("position-is-not-compared", "engine/execution_state.hpp", " + program_position.hash", ""),
-    Mutation("mark-is-stable-at-once", "../context/position_tracker.cpp", "mark.state.assign(state.begin(), state.end());",
+    Mutation("mark-is-stable-at-once", "../context/position_tracker.cpp",
+             "mark.state.assign(state.begin(), state.end());",
              "mark.state.assign(state.begin(), state.end()); stable_mark_ = mark;"),
 ]
 
