@@ -35,6 +35,18 @@ std::optional<std::string> extract_books(const ResultSummary& agreed) {
   return hash_closing_text(text) == agreed.books_hash ? std::optional(std::move(text)) : std::nullopt;
 }
 
+// `compressed_bytes` is the size of the compressed closing file of `books`.
+bool fits_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
+  if (compressed_bytes <= kMaxSummaryBaseBooksBytes) return true;
+  if (compressed_bytes > kMaxSummaryBooksBytes) return false;
+  for (BookRow& book : books) {
+    book.last_trade_hash = 0;
+    book.reversal_ids.clear();
+  }
+  const std::string text = format_books_file(books);
+  return compress_bytes(std::as_bytes(std::span(text))).size() <= kMaxSummaryBaseBooksBytes;
+}
+
 [[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
   throw InputError(
       fmt::format("this host had no ranks at its end and lacks the events to recompute the "
@@ -66,11 +78,12 @@ std::string recompute_books(const ReplayConfig& config, const ResultSummary& agr
 
 ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
                                std::uint64_t job_id) {
-  const std::string text = format_books_file(source.list_closing_books(result.books));
+  std::vector<BookRow> books = source.list_closing_books(result.books);
+  const std::string text = format_books_file(books);
   ResultSummary summary{result.digest, hash_closing_text(text), is_verified, result.step, job_id};
   summary.event_count = source.get_event_count();
   summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
-  if (summary.compressed_books.size() > kMaxSummaryBooksBytes) summary.compressed_books.clear();
+  if (!fits_summary(std::move(books), summary.compressed_books.size())) summary.compressed_books.clear();
   return summary;
 }
 

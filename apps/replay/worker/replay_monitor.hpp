@@ -26,9 +26,10 @@ struct alignas(8) ResultLocation {
 };
 
 // A summary travels in each host's messages at the end of the job.
-inline constexpr std::size_t kMaxSummaryBooksBytes = 16 << 10;
+inline constexpr std::size_t kMaxSummaryBaseBooksBytes = 16 << 10;  // Without the columns last_trade and reversals.
+inline constexpr std::size_t kMaxSummaryBooksBytes = 64 << 10;
 inline constexpr std::size_t kMaxSummaryMarkerBytes = 4 << 10;
-inline constexpr std::size_t kMaxSummaryBytes = 32 << 10;
+inline constexpr std::size_t kMaxSummaryBytes = kMaxSummaryBooksBytes + (16 << 10);
 
 struct MarkerSummary {
   std::uint64_t export_id = 0;  // As in ExportPlan, like the next.
