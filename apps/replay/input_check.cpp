@@ -28,10 +28,7 @@ EventCheck check_input_metadata(EventSource& source, const Schema& schema, const
   check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
   if (!search) return {};
   return [search = std::move(*search), opening_name](EventReader& reader, EventRange events) {
-    call_with_opening_name(opening_name, [&] {
-      reader.copy_batches(events, std::bind_front(&EventSearch::check_batch, &search),
-                          std::bind_front(&EventSearch::may_repeat_event, &search));
-    });
+    call_with_opening_name(opening_name, [&] { search.check_events(reader, events); });
   };
 }
 

@@ -11,7 +11,7 @@ Each field is a summary that combines over blocks, files and nights alike, so a 
 |---|---|
 | `last_time`, with removed trades and reversals | Any row that returns with its own time |
 | `last_event` | An overlap under `--row-order file` |
-| `last_trade`: key, quantity and price | An overlap with new times, or another `--date` |
+| `last_trade`: key, quantity and price | An overlap under another `--date`, and a whole night of several books with new times |
 | `reversals`: the 32 greatest ids, which begin with the trade's time | A reversal that returns with any time. If the list is full, a row without a time of its own and with a lower id is refused, so none passes twice |
 
 | Option | Why not |
@@ -30,7 +30,8 @@ nights have the same books, and any two differ in some trade. Its reversal is ri
 time. A file that always decides correctly therefore differs for all of them, and needs about n bits. A bounded file must either accept a wrong row or
 refuse a right one. Refusing would mean all reversals and all later trades. So these pass:
 
-- rows with later times, without their book's last keyed trade;
+- rows that state later times, unless all of several books end with their last trade again;
+- rows under a later `--date`, without their book's last keyed trade;
 - the reversal of a trade that never existed, or was cancelled, corrected, or reversed before the last 32 if the row has a later time of its own.
 
 A converted file has the same limit for the keys that it has cancelled: such a trade with a later time is a new one.
@@ -64,5 +65,5 @@ User and system time of `rankscan convert --ranks 4` on files of `generate_trade
 | 16 million rows, 64 books | 3.86 s (3.80 to 4.22) | 3.98 s (3.95 to 4.25) |
 | 8 million rows, about 50,000 books | 6.67 s (5.56 to 6.95) | 6.33 s (6.30 to 6.84) |
 
-The medians differ by +3% and −5%, which is within the noise. The new build also has unrelated fixes. A night that opens with a
+The medians differ by +3% and −5%, which is within the noise. The new build also has unrelated fixes. A night under `--date` that opens with a
 closing file has [a further cost](../bugs/input/keyed-trades-under-another-date.md).

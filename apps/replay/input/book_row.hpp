@@ -21,6 +21,9 @@ namespace rankscan::replay {
 // events.
 inline constexpr std::uint64_t kInputHashMark = std::uint64_t{UINT32_MAX} << 32U;
 
+// The BookRow::last_trade_hash of a book that has had no trade since release 0.4.0 closed it. No key has the hash 0.
+inline constexpr std::uint64_t kUnknownTradeHash = std::uint64_t{1} << 32U;
+
 inline constexpr std::size_t kMaxReversalIdCount = 32;
 
 // Values of BookRow::last_position_event_time: for such an event that cannot be ordered by its time, and for a book

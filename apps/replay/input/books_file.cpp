@@ -70,6 +70,10 @@ std::size_t count_closing_values(std::string_view text) {
 
 std::string format_hash(std::uint64_t hash) { return hash == 0 ? "" : fmt::format("{}{:016x}", kHashPrefix, hash); }
 
+std::string format_trade_hash(std::uint64_t hash) {
+  return hash == kUnknownTradeHash ? std::string(kUnknownHistoryText) : format_hash(hash);
+}
+
 // A zone whose offset is unknown is compared by the hash of its name.
 std::string format_book_time(const EventTime& time) {
   if (time == kUnknownHistoryMark) return std::string(kUnknownHistoryText);
@@ -125,7 +129,15 @@ bool is_spreadsheet_artifact(std::string_view name) {
           name.find_first_not_of("0123456789.,E+") == std::string_view::npos);
 }
 
+// A date or a time is none. A minus may be the first or last character, or the sign of an exponent.
 bool looks_like_position(std::string_view value) {
+  const std::size_t exponent = value.find_last_of("eE");
+  if (exponent != std::string_view::npos && exponent + 1 < value.size() &&
+      value.find_first_not_of("+-0123456789", exponent + 1) == std::string_view::npos) {
+    value = value.substr(0, exponent);
+  } else if (value.ends_with('-')) {
+    value.remove_suffix(1);
+  }
   return looks_like_number(value) && value.find_first_of("-/:", 1) == std::string_view::npos;
 }
 
@@ -211,7 +223,7 @@ class BookTableParser {
         book.last_time = parse_optional_time(row, kLastTimeColumn);
         book.last_position_event_time = parse_position_time(row, book.last_time);
         book.last_event_hash = parse_hash(row, kLastEventColumn, get_value(row, kLastEventColumn));
-        book.last_trade_hash = parse_hash(row, kLastTradeColumn, get_value(row, kLastTradeColumn));
+        book.last_trade_hash = parse_trade_hash(row, book.last_event_hash);
         book.reversal_ids = parse_reversal_ids(row);
         books.push_back(std::move(book));
       } catch (const InputError& error) {
@@ -338,6 +350,13 @@ class BookTableParser {
       throw_value_error(row, column, "0x and 16 hexadecimal digits");
     }
     return hash;
+  }
+
+  // Only release 0.4.0 wrote last_event without last_trade.
+  [[nodiscard]] std::uint64_t parse_trade_hash(const TableRow& row, std::uint64_t last_event_hash) const {
+    const bool is_unknown =
+        fields_[kLastTradeColumn] ? get_field(row, kLastTradeColumn) == kUnknownHistoryText : last_event_hash != 0;
+    return is_unknown ? kUnknownTradeHash : parse_hash(row, kLastTradeColumn, get_value(row, kLastTradeColumn));
   }
 
   [[nodiscard]] std::vector<std::uint64_t> parse_reversal_ids(const TableRow& row) const {
@@ -474,7 +493,7 @@ std::string format_books_file(std::span<const BookRow> books) {
     std::ranges::transform(book.reversal_ids, std::back_inserter(reversal_ids), format_hash);
     fmt::format_to(std::back_inserter(text), ",{},{},{},{},{},{},{}\n", book.currency, format_book_time(book.last_time),
                    format_book_time(book.last_position_event_time), format_hash(book.last_event_hash),
-                   format_hash(book.last_trade_hash), fmt::join(reversal_ids, " "), books.size());
+                   format_trade_hash(book.last_trade_hash), fmt::join(reversal_ids, " "), books.size());
   }
   return text;
 }

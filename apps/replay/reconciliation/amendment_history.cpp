@@ -11,37 +11,60 @@
 namespace rankscan::replay {
 namespace {
 
+// The two lowest bits of a reversal's id. Only times of one form have comparable seconds.
+enum class OriginalTimeForm : std::uint8_t { kNone, kDate, kLocal, kUtc };
+constexpr std::uint32_t kFormMask = 3;
+
+OriginalTimeForm get_time_form(const EventTime& time) {
+  if (!has_date(time)) return OriginalTimeForm::kNone;
+  if (time.is_date()) return OriginalTimeForm::kDate;
+  return time.base == TimeBase::kUtc ? OriginalTimeForm::kUtc : OriginalTimeForm::kLocal;
+}
+
+// A reversal that is sent again may have another time of its own, and state less or more of its trade's time.
+bool may_be_same_reversal(std::uint64_t left_id, std::uint64_t right_id) {
+  if (static_cast<std::uint32_t>(left_id ^ right_id) > kFormMask) return false;
+  const auto left_form = static_cast<OriginalTimeForm>(left_id & kFormMask);
+  const auto right_form = static_cast<OriginalTimeForm>(right_id & kFormMask);
+  if (left_form == OriginalTimeForm::kNone || right_form == OriginalTimeForm::kNone) return true;
+  const std::uint64_t distance_s = (std::max(left_id, right_id) >> 32U) - (std::min(left_id, right_id) >> 32U);
+  return left_form == right_form ? distance_s == 0 : distance_s < kDayNs / kSecondNs;
+}
+
+// Keeps `entries` ascending and distinct, with the `max_count` greatest.
 template <typename Entry, typename Projection>
-void add_greatest_entries(std::vector<Entry>& entries, std::span<const Entry> other_entries, Projection get_id) {
+void add_greatest_entries(std::vector<Entry>& entries, std::span<const Entry> other_entries, Projection get_id,
+                          std::size_t max_count) {
   for (const Entry& entry : other_entries) {
     const std::uint64_t id = std::invoke(get_id, entry);
     const auto position = std::ranges::lower_bound(entries, id, {}, get_id);
     if (position == entries.end() || std::invoke(get_id, *position) != id) entries.insert(position, entry);
-    if (entries.size() > kMaxReversalIdCount) entries.erase(entries.begin());
+    if (entries.size() > max_count) entries.erase(entries.begin());
   }
 }
 
 }  // namespace
 
-// Another delivery may add or omit the decimals of a second.
+// Another delivery may add or omit the decimals of a second. Without a key, only the time identifies the trade.
 std::uint64_t make_reversal_id(const Event& trade, const Amendment& reversal, const EventTime& row_time) {
-  const std::uint64_t seed =
-      hash_object(std::array{trade.quantity, trade.price, reversal.original_time.nanoseconds / kSecondNs});
+  const std::int64_t keyless_seconds =
+      reversal.referenced_key.empty() ? reversal.original_time.nanoseconds / kSecondNs : 0;
+  const std::uint64_t seed = hash_object(std::array{trade.quantity, trade.price, keyless_seconds});
   const auto hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(reversal.referenced_key)), seed));
   const EventTime& time = has_date(reversal.original_time) ? reversal.original_time : row_time;
   const auto seconds = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>(has_date(time) ? time.nanoseconds / kSecondNs : 0, 0, UINT32_MAX));
-  return seconds << 32U | hash;
+  return seconds << 32U | (hash & ~kFormMask) | static_cast<std::uint32_t>(get_time_form(reversal.original_time));
 }
 
 void add_reversal_ids(std::vector<std::uint64_t>& ids, std::span<const std::uint64_t> other_ids) {
-  add_greatest_entries(ids, other_ids, std::identity());
+  add_greatest_entries(ids, other_ids, std::identity(), kMaxReversalIdCount);
 }
 
 void AmendmentHistory::add_history(const AmendmentHistory& other) {
   row_times.add_span(other.row_times);
   add_reversal_ids(reversal_ids, other.reversal_ids);
-  add_greatest_entries(booked_reversals, std::span(other.booked_reversals), &BookedReversal::id);
+  add_greatest_entries(booked_reversals, std::span(other.booked_reversals), &BookedReversal::id, SIZE_MAX);
   if (other.least_untimed_reversal &&
       (!least_untimed_reversal || other.least_untimed_reversal->id < least_untimed_reversal->id)) {
     least_untimed_reversal = other.least_untimed_reversal;
@@ -59,21 +82,16 @@ void AmendmentHistory::shift_source_files(std::uint32_t offset) noexcept {
   if (last_original_time.has_value()) last_original_source.file_index += offset;
 }
 
-// A reversal that is sent again may have another time of its own, so only the hashes are compared.
 const BookedReversal* AmendmentHistory::find_repeated_reversal(std::span<const std::uint64_t> opening_ids) const {
-  const auto get_hash = [](std::uint64_t id) { return static_cast<std::uint32_t>(id); };
   const auto repeated = std::ranges::find_if(booked_reversals, [&](const BookedReversal& reversal) {
-    return std::ranges::count(opening_ids, get_hash(reversal.id), get_hash) > 0;
+    return std::ranges::any_of(opening_ids, std::bind_front(may_be_same_reversal, reversal.id));
   });
   return repeated == booked_reversals.end() ? nullptr : &*repeated;
 }
 
 bool AmendmentHistory::may_repeat_unlisted_reversal(std::span<const std::uint64_t> opening_ids) const {
-  if (!least_untimed_reversal) return false;
-  const auto next_id = std::ranges::lower_bound(opening_ids, least_untimed_reversal->id);
-  return (opening_ids.size() == kMaxReversalIdCount && next_id == opening_ids.begin()) ||
-         (booked_reversals.size() == kMaxReversalIdCount && next_id != opening_ids.end() &&
-          *next_id < booked_reversals.front().id);
+  return least_untimed_reversal && opening_ids.size() == kMaxReversalIdCount &&
+         least_untimed_reversal->id <= opening_ids.front();
 }
 
 }  // namespace rankscan::replay

@@ -13,8 +13,9 @@
 
 namespace rankscan::replay {
 
-// Identifies a reversal in BookRow::reversal_ids. The low half is a hash of its trade's key, values and time. The high
-// half is that time, or else `row_time`, in seconds, so that the greatest ids are those of the latest trades.
+// Identifies a reversal in BookRow::reversal_ids. The low half is a hash of its trade's key and values, with the form
+// of the trade's time. The high half is that time, or else `row_time`, in seconds, so that the greatest ids are those
+// of the latest trades.
 [[nodiscard]] std::uint64_t make_reversal_id(const Event& trade, const Amendment& reversal, const EventTime& row_time);
 
 // Keeps `ids` ascending and distinct, with the kMaxReversalIdCount greatest.
@@ -32,7 +33,7 @@ struct AmendmentHistory {
   // The times with a date of the trades that were removed or corrected, and of the reversals that removed one.
   TimeSpan row_times;
   std::vector<std::uint64_t> reversal_ids;       // As in BookRow.
-  std::vector<BookedReversal> booked_reversals;  // Those with the greatest ids, in the same order and number.
+  std::vector<BookedReversal> booked_reversals;  // All of them, with ascending ids.
   // The booked reversal with the least id, of those that have no time of their own.
   std::optional<BookedReversal> least_untimed_reversal;
   // The latest original time with a date, of the booked reversals that have a key.
@@ -44,7 +45,7 @@ struct AmendmentHistory {
 
   // Returns a booked reversal that `opening_ids`, the BookRow::reversal_ids of the book, includes.
   [[nodiscard]] const BookedReversal* find_repeated_reversal(std::span<const std::uint64_t> opening_ids) const;
-  // Whether a reversal without a time of its own may be repeated, because its id has been dropped from either list.
+  // Whether a reversal without a time of its own may be repeated, because its id has been dropped from `opening_ids`.
   [[nodiscard]] bool may_repeat_unlisted_reversal(std::span<const std::uint64_t> opening_ids) const;
 
   static auto get_fields(auto& self) {

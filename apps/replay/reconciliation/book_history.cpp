@@ -27,6 +27,24 @@ EventTime get_preceding_time(EventTime time) {
   return time;
 }
 
+// Returns `time` as a reading of the clock of `zoned_time`, if it has a date and no zone.
+EventTime adopt_zone(EventTime time, const EventTime& zoned_time) {
+  if (time.base != TimeBase::kLocal || time.zone_hash != 0 || time.is_date()) return time;
+  time.nanoseconds -= get_local_ns(zoned_time) - zoned_time.nanoseconds;
+  time.base = zoned_time.base;
+  time.zone_minutes = zoned_time.zone_minutes;
+  time.zone_hash = zoned_time.zone_hash;
+  return time;
+}
+
+// Whether release 0.4.0 wrote `stored_code` for a spelling of `currency`. "ILs" is now "ILA", and "ZAr" is "ZAC".
+bool is_legacy_spelling(std::string stored_code, const Currency& currency) {
+  if (equals_ignoring_case(stored_code, currency.get_text())) return true;
+  if (stored_code != "ILS" && stored_code != "ZAR") return false;
+  stored_code.back() = static_cast<char>(stored_code.back() - 'A' + 'a');
+  return parse_currency(stored_code) == currency;
+}
+
 }  // namespace
 
 std::uint32_t hash_final_event(const Event& event, const EventTime& time, std::string_view key,
@@ -134,6 +152,17 @@ void BookHistory::shift_source_files(std::uint32_t offset) noexcept {
   for (AmendmentHistory& history : amendments) history.shift_source_files(offset);
 }
 
+void upgrade_opening_row(BookRow& book, const BookHistory& later) {
+  if (book.last_trade_hash != kUnknownTradeHash) return;
+  if (is_legacy_spelling(book.currency, later.currency)) book.currency = later.currency.get_text();
+  const EventTime& first_time = later.times.first;
+  if (!has_date(first_time) || first_time.is_date() || !has_date(book.last_time)) return;
+  // On the same day, a time with an offset may be that of another delivery, which has converted it.
+  if (first_time.base == TimeBase::kUtc && get_local_day(first_time) <= get_local_day(book.last_time)) return;
+  book.last_time = adopt_zone(book.last_time, first_time);
+  book.last_position_event_time = adopt_zone(book.last_position_event_time, first_time);
+}
+
 BookHistory make_opening_history(const BookRow& book) {
   return {.times = {book.last_time, book.last_time},
           .currency = parse_currency(book.currency).value_or(Currency()),
@@ -143,6 +172,7 @@ BookHistory make_opening_history(const BookRow& book) {
 }
 
 void merge_book_history(BookRow& book, const BookHistory& later) {
+  upgrade_opening_row(book, later);
   BookHistory history = make_opening_history(book);
   // The events that the opening file has not stated precede the first known one.
   if (history.last_position_event_time == kUnknownHistoryMark && has_date(later.times.first)) {

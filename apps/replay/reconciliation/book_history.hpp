@@ -156,6 +156,9 @@ struct BookHistory {
   }
 };
 
+// Release 0.4.0 dropped a zone in a column's name, and wrote a minor unit in upper case. If it has closed `book`, this
+// takes both from `later`, the history of the book's next events.
+void upgrade_opening_row(BookRow& book, const BookHistory& later);
 // The history of the book that an opening row describes.
 [[nodiscard]] BookHistory make_opening_history(const BookRow& book);
 // Updates what `book` records of its events, for those of a later input.

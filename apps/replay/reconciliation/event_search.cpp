@@ -29,31 +29,81 @@ bool EventSearch::may_repeat_event(std::span<const Event> events) const {
   });
 }
 
-void EventSearch::check_batch(const EventBatch& batch) const {
-  const EventAnnotations& annotations = batch.annotations;
+// The windows are aligned, so the result does not depend on how tasks divide the events.
+void EventSearch::check_events(EventReader& reader, EventRange range) const {
+  constexpr std::uint64_t kWindowEventCount = std::uint64_t{1} << 20U;
+  for (std::uint64_t begin = range.begin - range.begin % kWindowEventCount; begin < range.end;
+       begin += kWindowEventCount) {
+    std::string message;
+    reader.copy_batches(
+        {std::max(begin, range.begin), std::min(begin + kWindowEventCount, range.end)},
+        [&](const EventBatch& batch) {
+          check_last_events(batch);
+          if (message.empty()) message = describe_repeated_trade(batch);
+        },
+        [&](std::span<const Event> events) { return may_repeat_event(events); });
+    if (message.empty()) continue;
+    std::vector<KeyMatch> matches(books_.size());
+    reader.copy_batches({begin - std::min(begin, kWindowEventCount),
+                         std::min(begin + 2 * kWindowEventCount, reader.get_summary().event_count)},
+                        [&](const EventBatch& batch) { add_key_matches(batch, matches); });
+    refuse_unless_keys_restart(matches, message);
+  }
+}
+
+void EventSearch::check_last_events(const EventBatch& batch) const {
   for (std::size_t index = 0; index < batch.events.size(); ++index) {
-    const Event& event = batch.events[index];
-    if (!may_repeat_event({&event, 1})) continue;
-    const auto refuse_event = [&](fmt::format_string<std::string> format) {
-      const SourceRow source = annotations.source_rows.empty() ? SourceRow() : annotations.source_rows[index];
-      throw InputError(
-          append_override_scopes(describe_source_row(source, source_files_) + ": " +
-                                 fmt::format(format, describe_book(split_book_name(book_names_[event.book])))));
-    };
-    const SearchedBook& book = books_[event.book];
-    if (book.last_event_hash != 0 && is_last_event(batch, index)) {
-      refuse_event(
+    if (books_[batch.events[index].book].last_event_hash != 0 && is_last_event(batch, index)) {
+      throw InputError(describe_event(
+          batch, index,
           "{} already has this event, so it would be applied twice; open with the books before these trades, "
-          "or pass --duplicates keep if the event applies again");
-    }
-    if (book.last_trade_hash != 0 && !annotations.keys.empty() &&
-        hash_keyed_trade(event, annotations.keys[index]) == book.last_trade_hash) {
-      refuse_event(
-          "the trade has the key, the quantity and the price of the last trade of {}, so it may be applied "
-          "twice; remove the rows of the earlier night. If keys restart each day, declare the date as a part "
-          "of the key, or pass --duplicates keep");
+          "or pass --duplicates keep if the event applies again"));
     }
   }
+}
+
+EventSearch::KeyMatch EventSearch::match_last_trade(const EventBatch& batch, std::size_t index) const {
+  const Event& event = batch.events[index];
+  const std::uint64_t last_hash = books_[event.book].last_trade_hash;
+  if (last_hash == 0 || batch.annotations.keys.empty()) return KeyMatch::kNone;
+  const std::uint64_t difference = hash_keyed_trade(event, batch.annotations.keys[index]) ^ last_hash;
+  if (static_cast<std::uint32_t>(difference) != 0) return KeyMatch::kNone;
+  return difference == 0 ? KeyMatch::kEqualValues : KeyMatch::kOtherValues;
+}
+
+std::string EventSearch::describe_repeated_trade(const EventBatch& batch) const {
+  for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    if (match_last_trade(batch, index) == KeyMatch::kEqualValues) {
+      return describe_event(
+          batch, index,
+          "the trade has the key, the quantity and the price of the last trade of {}, so it may be applied "
+          "twice; remove the rows of the earlier night. If keys restart each day, give the rows a date column "
+          "instead of --date, or pass --duplicates keep");
+    }
+  }
+  return "";
+}
+
+void EventSearch::add_key_matches(const EventBatch& batch, std::span<KeyMatch> matches) const {
+  for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    KeyMatch& match = matches[batch.events[index].book];
+    match = std::max(match, match_last_trade(batch, index));
+  }
+}
+
+// If keys restart each day, most of them return with other values.
+void EventSearch::refuse_unless_keys_restart(std::span<const KeyMatch> matches, const std::string& message) {
+  if (std::ranges::count(matches, KeyMatch::kEqualValues) >= std::ranges::count(matches, KeyMatch::kOtherValues)) {
+    throw InputError(message);
+  }
+}
+
+std::string EventSearch::describe_event(const EventBatch& batch, std::size_t index,
+                                        fmt::format_string<std::string> format) const {
+  const SourceRow source = batch.annotations.source_rows.empty() ? SourceRow() : batch.annotations.source_rows[index];
+  const std::string& name = book_names_[batch.events[index].book];
+  return append_override_scopes(describe_source_row(source, source_files_) + ": " +
+                                fmt::format(format, describe_book(split_book_name(name))));
 }
 
 bool EventSearch::is_last_event(const EventBatch& batch, std::size_t index) const {

@@ -2,6 +2,8 @@
 // its last trade or its last event.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -10,6 +12,7 @@
 
 #include "replay/input/book_row.hpp"
 #include "replay/input/event_batch.hpp"
+#include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {
 
@@ -24,10 +27,8 @@ class EventSearch {
     books_[book].last_trade_hash = opening.last_trade_hash;
   }
 
-  // An EventFilter for check_batch.
-  [[nodiscard]] bool may_repeat_event(std::span<const Event> events) const;
-  // Throws InputError.
-  void check_batch(const EventBatch& batch) const;
+  // Throws InputError. It may also read events near `range`.
+  void check_events(EventReader& reader, EventRange range) const;
 
  private:
   // A hash is 0 if it is not searched.
@@ -38,6 +39,19 @@ class EventSearch {
     EventTime last_time;
   };
 
+  // How the key of a book's last trade returns. A later enumerator replaces an earlier one.
+  enum class KeyMatch : std::uint8_t { kNone, kOtherValues, kEqualValues };
+
+  [[nodiscard]] bool may_repeat_event(std::span<const Event> events) const;
+  void check_last_events(const EventBatch& batch) const;
+  [[nodiscard]] KeyMatch match_last_trade(const EventBatch& batch, std::size_t index) const;
+  // Returns the error message for the first event that equals its book's last trade, or an empty string.
+  [[nodiscard]] std::string describe_repeated_trade(const EventBatch& batch) const;
+  // `matches` has an element for each book.
+  void add_key_matches(const EventBatch& batch, std::span<KeyMatch> matches) const;
+  static void refuse_unless_keys_restart(std::span<const KeyMatch> matches, const std::string& message);
+  [[nodiscard]] std::string describe_event(const EventBatch& batch, std::size_t index,
+                                           fmt::format_string<std::string> format) const;
   [[nodiscard]] bool is_last_event(const EventBatch& batch, std::size_t index) const;
 
   std::vector<std::string> book_names_;

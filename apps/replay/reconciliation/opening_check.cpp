@@ -13,6 +13,7 @@
 #include "replay/reconciliation/book_numbering.hpp"
 #include "replay/reconciliation/input_history.hpp"
 #include "replay/reconciliation/override_scope.hpp"
+#include "replay/reconciliation/stored_declarations.hpp"
 #include "replay/schema/time_text.hpp"
 
 namespace rankscan::replay {
@@ -21,12 +22,20 @@ namespace {
 class OpeningChecker {
  public:
   OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema)
-      : opening_(opening), input_(input), schema_(schema), history_(load_input_history(input)) {}
+      : opening_(opening.begin(), opening.end()),
+        input_(input),
+        schema_(schema),
+        history_(load_input_history(input)),
+        has_assigned_dates_(has_assigned_dates(input)) {}
 
   std::optional<EventSearch> check_books() {
     match_names();
+    for (const auto& [book, history] : history_.books) {
+      if (opening_rows_[book] != nullptr) upgrade_opening_row(*opening_rows_[book], history);
+    }
     if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_input();
     for (const auto& [book, history] : history_.books) check_continuation(book, history);
+    if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_last_trades();
     check_amounts();
     return std::move(search_);
   }
@@ -53,13 +62,21 @@ class OpeningChecker {
     return describe_book(split_book_name(input_.book_names[book]));
   }
 
+  // A reversal with the key and the time of its trade has that trade's hash. check_repeated_reversals finds a second
+  // delivery of it, unless the opening book is from a release that recorded no reversals.
+  [[nodiscard]] bool may_reverse_last_event(std::uint32_t book, const BookHistory& history) const {
+    return opening_rows_[book] != nullptr && opening_rows_[book]->last_trade_hash != kUnknownTradeHash &&
+           !history.amendments.empty() && history.amendments.front().least_untimed_reversal &&
+           history.amendments.front().find_repeated_reversal(opening_rows_[book]->reversal_ids) == nullptr;
+  }
+
   // Two nights may end alike in one book, but not in all.
   void check_repeated_input() const {
     bool has_event = false;
     bool ends_alike = true;
     for (const auto& [book, history] : history_.books) {
       const std::uint64_t opening_hash = opening_rows_[book] == nullptr ? 0 : opening_rows_[book]->last_event_hash;
-      has_event |= history.last_event_hash != 0;
+      has_event |= history.last_event_hash != 0 && !may_reverse_last_event(book, history);
       ends_alike &= merge_event_hashes(opening_hash, history.last_event_hash) == opening_hash;
     }
     if (has_event && ends_alike) {
@@ -69,12 +86,28 @@ class OpeningChecker {
     }
     for (const auto& [book, history] : history_.books) {
       if (opening_rows_[book] != nullptr && history.first_event_hash != 0 &&
+          !(history.begins_with_reversal && may_reverse_last_event(book, history)) &&
           history.first_event_hash == static_cast<std::uint32_t>(opening_rows_[book]->last_event_hash)) {
         throw InputError(
             fmt::format("{} already ends with its first event in the trades; remove the overlap, or pass "
                         "--duplicates keep if the event applies again",
                         describe_input_book(book)));
       }
+    }
+  }
+
+  // Finds a night that returns with new times. If keys restart each day, one book may end with an equal trade.
+  void check_repeated_last_trades() const {
+    std::size_t repeated_count = 0;
+    for (const auto& [book, history] : history_.books) {
+      if (history.last_trade_hash == 0) continue;
+      if (opening_rows_[book] == nullptr || opening_rows_[book]->last_trade_hash != history.last_trade_hash) return;
+      ++repeated_count;
+    }
+    if (repeated_count > 1) {
+      throw InputError(
+          "each book of the trades already ends with the key, the quantity and the price of their last trade, so they "
+          "may be applied twice; open with the books of the night before, or pass --duplicates keep if they are new");
     }
   }
 
@@ -103,8 +136,11 @@ class OpeningChecker {
     if (!keeps_duplicates && has_hashes && relation != TimeRelation::kLater) {
       get_search().add_last_events(book, *row);
     }
-    if (!keeps_duplicates && row->last_trade_hash != 0 && !input_.key_column_names.empty() &&
-        history.last_event_hash >> 32U != 0) {
+    // Rows that state later dates are new, and need no search, which reads all events.
+    const bool states_later_dates = has_dates && relation == TimeRelation::kLater && !has_assigned_dates_;
+    if (!keeps_duplicates && !states_later_dates && row->last_trade_hash != 0 &&
+        row->last_trade_hash != kUnknownTradeHash && history.last_event_hash >> 32U != 0 &&
+        !input_.key_column_names.empty() && !has_only_reversals(history)) {
       get_search().add_last_trade(book, *row);
     }
     check_conflicts(book, history, checks_order ? OrderCheck::kTimes : OrderCheck::kNone);
@@ -199,13 +235,16 @@ class OpeningChecker {
     }
   }
 
+  // The time of a reversal may be that of its trade, and is then not among the book's times.
+  [[nodiscard]] bool has_only_reversals(const BookHistory& history) const {
+    const bool has_reversals = history.reversals || (!history.amendments.empty() && history_.row_times.is_complete);
+    return has_reversals && history.times.empty() && has_date(history_.row_times.span.first);
+  }
+
   // Only dates show that a book's events are later than those of its closing file: another delivery of one night may
   // differ in any event that a hash records.
   void check_undated_continuation(std::uint32_t book, const BookHistory& history) const {
-    // The time of a reversal may be that of its trade, and is then not among the book's times.
-    const bool has_reversals = history.reversals || (!history.amendments.empty() && history_.row_times.is_complete);
-    const bool has_only_reversals = has_reversals && history.times.empty() && has_date(history_.row_times.span.first);
-    if (opening_rows_[book]->last_event_hash == 0 || history.last_event_hash == 0 || has_only_reversals ||
+    if (opening_rows_[book]->last_event_hash == 0 || history.last_event_hash == 0 || has_only_reversals(history) ||
         schema_.row_order == RowOrder::kFile || schema_.duplicate_policy == DuplicatePolicy::kKeep) {
       return;
     }
@@ -239,11 +278,12 @@ class OpeningChecker {
     return opening_rows_[book] == nullptr ? 0 : opening_rows_[book]->state[0];
   }
 
-  std::span<const BookRow> opening_;
+  std::vector<BookRow> opening_;
   const InputMetadata& input_;
   const Schema& schema_;
   InputHistory history_;
-  std::vector<const BookRow*> opening_rows_;  // By the input's book. Null for a new one.
+  bool has_assigned_dates_;
+  std::vector<BookRow*> opening_rows_;  // By the input's book. Null for a new one.
   std::optional<EventSearch> search_;
 };
 

@@ -21,6 +21,8 @@ namespace {
 
 // One block with the ascending hashes. A change of ColumnDeclaration's fields needs another name.
 constexpr const char* kAttachmentName = "declarations-1";
+// Present, with one block, if a conversion has had --date.
+constexpr const char* kAssignedDatesAttachmentName = "assigned-dates-1";
 
 struct Declaration {
   std::string description;  // For messages.
@@ -74,6 +76,10 @@ void check_netted_accounts(const Schema& schema, std::span<const std::string> bo
 
 void store_declarations(const Schema& schema, bool has_text_files, std::span<const InputMetadata* const> stored_inputs,
                         InputMetadata& metadata) {
+  if ((has_text_files && !schema.date.empty()) ||
+      std::ranges::any_of(stored_inputs, [](const InputMetadata* input) { return has_assigned_dates(*input); })) {
+    metadata.attachments[kAssignedDatesAttachmentName].append_block(encode_fields(std::vector<std::uint64_t>()));
+  }
   std::vector<std::uint64_t> hashes;
   if (has_text_files) std::ranges::transform(list_declarations(schema), std::back_inserter(hashes), &Declaration::hash);
   for (const InputMetadata* const input : stored_inputs) {
@@ -84,6 +90,10 @@ void store_declarations(const Schema& schema, bool has_text_files, std::span<con
   std::ranges::sort(hashes);
   hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
   metadata.attachments[kAttachmentName].append_block(encode_fields(hashes));
+}
+
+bool has_assigned_dates(const InputMetadata& metadata) {
+  return metadata.attachments.contains(kAssignedDatesAttachmentName);
 }
 
 void check_stored_declarations(const Schema& schema, const InputMetadata& metadata) {

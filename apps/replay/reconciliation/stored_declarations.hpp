@@ -15,4 +15,7 @@ void store_declarations(const Schema& schema, bool has_text_files, std::span<con
 // Throws InputError if `schema` declares what the conversion of `metadata` has not.
 void check_stored_declarations(const Schema& schema, const InputMetadata& metadata);
 
+// Whether dates of the input may be from --date, and not from its rows.
+[[nodiscard]] bool has_assigned_dates(const InputMetadata& metadata);
+
 }  // namespace rankscan::replay

@@ -18,7 +18,8 @@ trade's time in any case. Also a column of its own for settlements, so that trad
 
 **Cost:** more reversals need `original-time`, and one of a trade before a settlement needs its night replayed. A handwritten opening file, or a
 closing file of 0.3, needs the column `last_position_time`. Closing files and converted files of 0.4.0 have not recorded their settlements, so a reversal can still cross
-one of those; cash minus fees is then right.
+one of those; cash minus fees is then right. That stays open, because such a file does not show whether a settlement came before or after a trade, and refusing would stop every
+reversal of a trade that 0.4.0 has booked. It and the hashes under `--merge-by time` have the tests `KnownIssueSuccessiveNights.*`.
 
 **Tests:** `SuccessiveNights.{AReversal…,NoNumberOfReversalsHidesARepeatedOne,AReversedTradeIsInTheOpeningBooks}`,
 `StoredInput.NoLaterRowAmendsATradeThatItsConversionHasRemoved`.

@@ -206,7 +206,7 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   std::ofstream(closing_path) << stored_text;
   run_replay("-n 1",
              {"--trades", holiday_path, "--opening", get_stored_path("0.4.0/closing.csv"), "--closing", closing_path});
-  EXPECT_EQ(read_file(closing_path), expected_text);
+  EXPECT_EQ(read_file(closing_path), std::regex_replace(expected_text, std::regex(",,,3\n"), ",unknown,,3\n"));
 }
 
 // Resumes the copy of 0.3.0/local-run in `directory` on its two hosts.

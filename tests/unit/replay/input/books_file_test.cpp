@@ -60,8 +60,8 @@ TEST(BooksFileTest, ReadsAFooterAndATrailingDelimiter) {
 
 TEST(BooksFileTest, NoBookIsSkippedAsAFooter) {
   const std::string text = "symbol,position,cash,fees\nA,100,-500,1\n\n";
-  for (const char* row :
-       {"B Corp,250", "B Corp;250", "\"B, Corp\",\"250\"", "B Corp 250", "B Corp,-2.5,", "Short positions\nC,40"}) {
+  for (const char* row : {"B Corp,250", "B Corp;250", "\"B, Corp\",\"250\"", "B Corp 250", "B Corp,-2.5,",
+                          "B Corp,250-", "B Corp,2.5e-1", "Short positions\nC,40"}) {
     EXPECT_THAT([&] { parse_books(text + row + "\n"); }, throws_input_error("may be a footer, or a book")) << row;
   }
   EXPECT_EQ(parse_books(text + "Printed on 2031-03-14 at 16:00\n\nPage 1 of 1\n").size(), 1U);
@@ -83,9 +83,13 @@ TEST(BooksFileTest, AClosingFileWithoutTheColumnsOfTradesAndReversalsOpensAndIsR
       "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
       "A,1.501,0,0,USD,2031-03-13,,0xba73afa964928d43,1\n";
   EXPECT_TRUE(is_closing_text(text));
-  EXPECT_THAT(
-      parse_books(text, {.decimal_separator = ','}),
-      ElementsAre(BookRow{"A", {150'100'000, 0, 0}, "USD", parse_time("2031-03-13").value(), {}, 0xba73afa964928d43}));
+  EXPECT_THAT(parse_books(text, {.decimal_separator = ','}), ElementsAre(BookRow{"A",
+                                                                                 {150'100'000, 0, 0},
+                                                                                 "USD",
+                                                                                 parse_time("2031-03-13").value(),
+                                                                                 {},
+                                                                                 0xba73afa964928d43,
+                                                                                 kUnknownTradeHash}));
   EXPECT_THAT([&] { parse_books(text.substr(0, text.size() - 1)); }, throws_input_error("no line end"));
 }
 

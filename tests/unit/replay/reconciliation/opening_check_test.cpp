@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "replay/input/trade_input.hpp"
 #include "replay/reconciliation/input_history.hpp"
 #include "replay/schema/time_text.hpp"
 #include "unit/replay/reconciliation/converted_files.hpp"
@@ -26,8 +27,11 @@ std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, co
 
 auto open_night(const std::vector<BookRow>& opening, const std::vector<std::string>& texts, const Schema& schema = {}) {
   return [=] {
-    const ConvertedFiles files = convert_files(texts, schema);
-    if (const auto search = check_opening_books(opening, files.metadata, schema)) search->check_batch(files.batch);
+    const InputDirectory directory;
+    const auto reader = open_stored_events(directory.write_file("events", store_files(texts, schema)));
+    if (const auto search = check_opening_books(opening, reader->read_metadata(), schema)) {
+      search->check_events(*reader, {0, reader->get_summary().event_count});
+    }
   };
 }
 

@@ -1,5 +1,9 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
+#include <array>
+
+#include "replay/reconciliation/opening_check.hpp"
 #include "replay/schema/time_text.hpp"
 #include "unit/replay/reconciliation/night_replay.hpp"
 
@@ -143,8 +147,115 @@ TEST(SuccessiveNights, KeyedTradesAreNotBookedAgainUnderAnotherDate) {
   const std::string overlap = header + "2,A,buy,10,5\n3,A,buy,2,5\n4,A,buy,1,5\n";
   EXPECT_THAT([&] { replay_night(closing, {overlap}, tuesday); }, is_refused_with("line 3: the trade has the key"));
   EXPECT_EQ(get_first_position(replay_night(closing, {overlap}, with_policy(DuplicatePolicy::kKeep, tuesday))), 125);
-  expect_refused_rows(replay_rows("", {"1,N,@13 10:00,,A,buy,1,5"}),
-                      {"1,N,@14 10:00,,A,buy,1,5", "2,N,@14 11:00,,A,buy,2,5"}, "line 2: the trade has the key");
+  EXPECT_THAT([&] { replay_night(closing, {store_files({overlap}, tuesday)}); },
+              is_refused_with("the trade has the key"));
+  expect_refused_rows(replay_rows("", {"1,N,@13 10:00,,A,buy,1,5", "2,N,@13 11:00,,B,buy,2,5"}),
+                      {"1,N,@14 10:00,,A,buy,1,5", "2,N,@14 11:00,,B,buy,2,5"}, "each book .* ends with the key");
+}
+
+TEST(SuccessiveNights, RowsThatStateLaterDatesNeedNoSearch) {
+  const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,1,5"});
+  const std::string text = make_file({"1,N,@14 10:00,,A,buy,1,5"});
+  EXPECT_FALSE(check_opening_books(parse_closing_text(closing), convert_files({text}, kSchema).metadata, kSchema));
+  EXPECT_EQ(get_first_position(replay_night(closing, {text}, kSchema)), 2);
+}
+
+TEST(SuccessiveNights, OtherBooksShowThatKeysRestartUnderAnotherDate) {
+  const std::string rows = "trade id,symbol,side,quantity,price\n1,A,buy,1,5\n";
+  const std::string closing = replay_night("", {rows + "1,B,buy,2,5\n1,C,buy,3,5\n"}, {.date = "2031-03-17"});
+  const Schema tuesday{.date = "2031-03-18"};
+  EXPECT_EQ(get_first_position(replay_night(closing, {rows + "1,B,buy,2,6\n1,C,buy,4,5\n"}, tuesday)), 2);
+  EXPECT_THAT([&] { replay_night(closing, {rows + "1,B,buy,2,6\n2,C,buy,4,5\n"}, tuesday); },
+              is_refused_with("line 2: the trade has the key"));
+}
+
+TEST(SuccessiveNights, AReversalMayHaveTheKeyAndTimeOfTheLastTrade) {
+  const std::string trade = "1,N,@13 10:00,,A,buy,100,5";
+  const std::string reversal = "1,R,@13 10:00,@13 10:00,A,buy,100,5";
+  const std::string later_trade = "2,N,@14 10:00,,A,buy,7,5";
+  const std::string opening = replay_rows("", {trade});
+  EXPECT_EQ(get_first_position(replay_rows(opening, {reversal, later_trade})), 7);
+  const std::string closing = replay_rows(opening, {reversal});
+  EXPECT_EQ(get_first_position(closing), 0);
+  expect_refused_rows(closing, {reversal}, "already");
+  expect_refused_rows(closing, {reversal, later_trade}, "already");
+}
+
+TEST(SuccessiveNights, AListedReversalIsFoundAmongManyLaterOnes) {
+  std::vector<std::string> trades;
+  std::vector<std::string> reversals;
+  for (std::size_t index = 0; index <= kMaxReversalIdCount; ++index) {
+    trades.push_back(fmt::format("{0},N,@13 10:{0:02},,A,buy,1,5", index));
+    reversals.push_back(fmt::format("{0},R,@15 10:{0:02},@13 10:{0:02},A,buy,1,5", index));
+  }
+  const std::string closing = replay_rows(replay_rows("", trades), {"0,R,@14 10:00,@13 10:00,A,buy,1,5"});
+  expect_refused_rows(closing, reversals, "line 2: .*already has the reversal");
+}
+
+TEST(SuccessiveNights, ARepeatedReversalMayStateItsOriginalTimeInAnotherForm) {
+  const std::string closing = replay_rows(replay_rows("", {"1,N,@12 10:00,,A,buy,100,5", "1,N,@13 10:00,,A,buy,100,5"},
+                                                      with_policy(DuplicatePolicy::kKeep, kSchema)),
+                                          {"1,R,@14 10:00,@13 10:00,A,buy,100,5"});
+  for (const std::string original_time : {"", "@13", "@13 10:00+01:00"}) {
+    expect_refused_rows(closing, {"1,R,@16 10:00," + original_time + ",A,buy,100,5"}, "already has the reversal");
+  }
+  EXPECT_EQ(get_first_position(replay_rows(closing, {"1,R,@16 10:00,@12 10:00,A,buy,100,5"})), 0);
+}
+
+// As release 0.4.0 wrote it, without a zone that a column's name states, and with the currency in upper case.
+std::string make_legacy_closing(std::string_view currency) {
+  return fmt::format(
+      "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
+      "A,3,-30,0,{0},2031-03-11T16:00:30,,0x1234567812345678,2\nB,3,-30,0,{0},2031-03-11T16:00:30,,0x8765432187654321,"
+      "2\n",
+      currency);
+}
+
+TEST(SuccessiveNights, AnUnchangedFeedContinuesTheClosingFileOfAnEarlierRelease) {
+  for (const auto& [time_name, currency, stored_currency] :
+       std::vector<std::array<std::string, 3>>{{"Time (ET)", "USD", "USD"},
+                                               {"Time (UTC+8)", "HKD", "HKD"},
+                                               {"Time", "USd", "USD"},
+                                               {"Time", "ILs", "ILS"},
+                                               {"Time", "ZAr", "ZAR"}}) {
+    Schema schema;
+    schema.declare_column(time_name, Role::kTime);
+    const std::string header = time_name + ",symbol,side,quantity,price,currency\n";
+    const std::string row_end = fmt::format("buy,1,10,{}\n", currency);
+    const auto replay_trade = [&](const std::string& books, std::string_view time, char symbol) {
+      return replay_night(books, {fmt::format("{}2031-03-{},{},{}", header, time, symbol, row_end)}, schema);
+    };
+    const std::string opening = make_legacy_closing(stored_currency);
+    const std::string closing = replay_trade(opening, "12 09:00:00", 'A');
+    EXPECT_EQ(get_first_position(closing), 4);
+    for (const char symbol : {'A', 'B'}) EXPECT_NO_THROW(replay_trade(closing, "12 10:00:00", symbol));
+    EXPECT_THAT([&] { replay_trade(opening, "11 15:00:00", 'A'); }, is_refused_with("applied twice"));
+  }
+  const std::string cents = "time,symbol,side,quantity,price,currency\n2031-03-13 09:00:00,A,buy,1,10,USd\n";
+  const std::string dollars = "time,symbol,side,quantity,price,currency\n2031-03-12 09:00:00,A,buy,1,10,USD\n";
+  EXPECT_THAT([&] { replay_night(replay_night(make_legacy_closing("USD"), {dollars}), {cents}); },
+              is_refused_with("one currency"));
+}
+
+// See journal/bugs/input/reversals-across-nights.md, as for the next.
+TEST(KnownIssueSuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
+  // That of release 0.4.0 for a purchase at 10:00 and a settlement of its fee at 17:00.
+  const std::string opening =
+      "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
+      "A,100,-5050,0,,2031-03-13T17:00,,0x1234567887654321,1\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(replay_rows(opening, {"1,R,@14 10:00,@13 10:00,A,buy,100,50"}), InputError),
+                          "throws nothing");
+}
+
+TEST(KnownIssueSuccessiveNights, AMergedChainHasTheHashesOfOneReplay) {
+  Schema merging = kSchema;
+  merging.merges_by_time = true;
+  const std::string first = make_file({"1,N,@13 10:00,,A,buy,100,5", "2,N,@13 11:00,,A,buy,5,5"});
+  const std::string second = make_file({"1,R,@14 10:00,@13 10:00,A,buy,100,5"});
+  const BookRow chained = parse_closing_text(replay_night(replay_night("", {first}, merging), {second}, merging)).at(0);
+  const BookRow whole = parse_closing_text(replay_night("", {first, second}, merging)).at(0);
+  EXPECT_EQ(chained.state, whole.state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chained.last_event_hash, whole.last_event_hash), "last_event_hash");
 }
 
 TEST(SuccessiveNights, KeysMayRestartEachDay) {
