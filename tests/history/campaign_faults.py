@@ -51,7 +51,6 @@ class FaultDriver:
         if fault in STATE_LOSING_FAULTS:
             self._wait_for_voters()
         job.record_event(f"{fault} {machine} {duration_s}" + (f" in {job.stage}" if stage else ""))
-        self._has_injected_fault = True
         if fault.endswith("-all"):
             self._restart_job(fault)
         elif fault == "join":
@@ -60,9 +59,10 @@ class FaultDriver:
             self._pause_machines()
         elif not self._disturb_machine(fault, machine, duration_s):
             self._restart_machine(fault, machine, duration_s)
+        self._has_injected_fault = True
         time.sleep(0 if stage else self._random.uniform(0, 1.5))
         for other, exit_status in enumerate(job.get_exit_statuses()):
-            if exit_status == 143 and not self.is_job_ending():
+            if (exit_status == 143 or job.has_left_without_release(other)) and not self.is_job_ending():
                 job.start_machine(other)
 
     def inject_final_fault(self) -> None:
@@ -161,7 +161,10 @@ class FaultDriver:
         job = self._job
         if fault in ("drain", "kill-launcher"):
             job.record_loss(machine)
-            job.launchers[machine].get_process().send_signal(signal.SIGTERM if fault == "drain" else signal.SIGKILL)
+            if fault == "drain":
+                job.terminate_machine(machine, self._has_injected_fault)
+            else:
+                job.launchers[machine].get_process().send_signal(signal.SIGKILL)
             job.wait_for_exits([machine], EXIT_TIMEOUT_S)
             return
         if fault in ("power-loss", "destroy-silently"):
@@ -201,8 +204,8 @@ class FaultDriver:
 
     def _restart_job(self, fault: str) -> None:
         job = self._job
-        for launcher in job.launchers.values():
-            launcher.kill() if fault == "kill-all" else launcher.terminate()
+        for machine, launcher in job.launchers.items():
+            launcher.kill() if fault == "kill-all" else job.terminate_machine(machine, self._has_injected_fault)
         job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
         if fault == "resize-all":
             job.rank_count = self._random.randint(len(job.machines), 2 * job.rank_count)

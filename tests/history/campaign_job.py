@@ -14,6 +14,7 @@ from typing import Any, Optional
 from campaign_input import INPUT_NAME, ReplayInput
 from cluster import Network, make_rendezvous_options
 from job import Job, wait_until
+from launch import KEEP_DIRECTORIES_PATTERN
 
 RENDEZVOUS_MACHINES = (0, 1, 2)
 DISK_NAMES = ("output", "export", "state", INPUT_NAME)
@@ -61,6 +62,7 @@ class CampaignJob:
         self._key_options = ["--key-file", str(directory / "job.key")]
         self._losses: dict[int, int] = {}  # By machine: the recovery count at its latest loss.
         self._erased_machines: set[int] = set()  # Those that have not started since.
+        self._disturbed_drains: set[Job] = set()  # The launchers that got SIGTERM after another fault of the job.
         self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
@@ -119,6 +121,20 @@ class CampaignJob:
         self.record_loss(machine)
         self.launchers[machine].kill()
 
+    def terminate_machine(self, machine: int, follows_fault: bool) -> None:
+        if follows_fault:
+            self._disturbed_drains.add(self.launchers[machine])
+        self.launchers[machine].terminate()
+
+    def has_left_without_release(self, machine: int) -> bool:
+        """Only another fault can prevent a release. The launcher must then exit with 1, and say so."""
+        launcher = self.launchers[machine]
+        return (launcher in self._disturbed_drains and launcher.wait_for_exit(0) == 1
+                and self._must_keep_directories(machine))
+
+    def _must_keep_directories(self, machine: int) -> bool:
+        return KEEP_DIRECTORIES_PATTERN.search(self.launchers[machine].read_standard_error()) is not None
+
     def erase_disk(self, machine: int) -> None:
         self._erased_machines.add(machine)
         directory = self.get_directory(machine)
@@ -139,7 +155,8 @@ class CampaignJob:
         wait_until(lambda: not any(self.launchers[machine].is_running() for machine in machines), timeout_s)
 
     def has_ended(self) -> bool:
-        return not {0, 1}.isdisjoint(self.get_exit_statuses())
+        return any(status in (0, 1) and not self.has_left_without_release(machine)
+                   for machine, status in enumerate(self.get_exit_statuses()))
 
     def has_commit_record(self) -> bool:
         return any(self._directory.glob("machine-*/output/commit-*"))
@@ -231,7 +248,11 @@ class CampaignJob:
         violations = [] if 0 in statuses else ["no status 0"]
         violations += [f"machine {machine} has " + ("not exited" if status is None else f"the status {status}")
                        for machine, status in enumerate(statuses) if status not in EXPECTED_STATUSES
+                       and not self.has_left_without_release(machine)
                        and not (status == 1 and self._has_found_no_job(machine))]
+        violations += [f"machine {machine} has the status 143, but must keep its directories"
+                       for machine, status in enumerate(statuses)
+                       if status == 143 and self._must_keep_directories(machine)]
         violations += self._find_crashes()
         if 0 not in statuses:
             return violations

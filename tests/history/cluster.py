@@ -138,10 +138,10 @@ class Cluster:
             path.mkdir(parents=True, exist_ok=True)
         role = ["--node-rank", str(machine)] if machine < self._host_count else ["--spare"]
         launch = self._launches[machine] = Launch(str(machine))
-        self.jobs[machine] = Job([*self.network.get_command_prefix(machine), "env", f"HISTORY_MACHINE={machine}",
-                                  *self._command, *role, "--state-directory", str(directory / "state"),
-                                  *self._make_arguments(log_directory, directory / "output")], directory)
-        self.jobs[machine].watch_exit(lambda exit_status: launch.record_exit(exit_status, log_directory))
+        job = self.jobs[machine] = Job([*self.network.get_command_prefix(machine), "env", f"HISTORY_MACHINE={machine}",
+                                        *self._command, *role, "--state-directory", str(directory / "state"),
+                                        *self._make_arguments(log_directory, directory / "output")], directory)
+        job.watch_exit(lambda exit_status: launch.record_exit(exit_status, job.read_standard_error(), log_directory))
 
     def terminate_machine(self, machine: int) -> None:
         self._launches[machine].signal_ns = time.time_ns()

@@ -67,6 +67,7 @@ class Job:
         self._watcher: Optional[threading.Thread] = None
         self._stopped_processes: list[Process] = []
         with self.output_path.open("w") as output, self.error_path.open("a") as error:
+            self._error_offset = error.tell()
             self._launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=error)
 
     def __enter__(self) -> "Job":
@@ -77,6 +78,10 @@ class Job:
 
     def is_running(self) -> bool:
         return self._launcher.poll() is None
+
+    def read_standard_error(self) -> str:
+        """Omits what earlier launchers have written to `error_path`."""
+        return self.error_path.read_bytes()[self._error_offset:].decode(errors="replace")
 
     def wait_for_exit(self, timeout_s: float, continues_processes: bool = False) -> Optional[int]:
         def has_exited() -> bool:

@@ -2,13 +2,17 @@
 
 import dataclasses
 import json
+import re
 import signal
 import time
 from pathlib import Path
 from typing import Optional
 
+FAILED_STATUS = 1
 TERMINATED_STATUS = 128 + signal.SIGTERM
 KILLED_STATUS = -signal.SIGKILL
+# A launcher prints this if it ends after SIGTERM although the job may need its disk.
+KEEP_DIRECTORIES_PATTERN = re.compile(r"keep (its|this host's) directories")
 
 
 @dataclasses.dataclass
@@ -20,9 +24,11 @@ class Launch:
     signal_ns: Optional[int] = None  # When it was sent SIGTERM.
     end_ns: int = 0
     exit_status: int = 0
+    must_keep_directories: bool = False  # It has printed KEEP_DIRECTORIES_PATTERN.
 
-    def record_exit(self, exit_status: int, log_directory: Path) -> None:
+    def record_exit(self, exit_status: int, standard_error: str, log_directory: Path) -> None:
         self.end_ns = time.time_ns()
+        self.must_keep_directories = KEEP_DIRECTORIES_PATTERN.search(standard_error) is not None
         self.exit_status = exit_status
         path = log_directory / f"launch-{self.machine}-{self.start_ns}.json"
         path.write_text(json.dumps(dataclasses.asdict(self)))

@@ -19,14 +19,19 @@ RESTART_DELAY_S = 1
 
 def run_launcher(command: list[str], machine: str, log_directory: Path) -> Launch:
     launch = Launch(machine)
-    launcher = subprocess.Popen(command, env=os.environ | {"HISTORY_MACHINE": machine})
+    launcher = subprocess.Popen(command, env=os.environ | {"HISTORY_MACHINE": machine}, stderr=subprocess.PIPE,
+                                text=True, errors="replace")
 
     def forward_signal(number: int, _frame: object) -> None:
         launch.signal_ns = launch.signal_ns or time.time_ns()
         launcher.send_signal(number)
 
     signal.signal(signal.SIGTERM, forward_signal)
-    launch.record_exit(launcher.wait(), log_directory)
+    lines = []
+    for line in launcher.stderr or ():
+        print(line, end="", file=sys.stderr, flush=True)
+        lines.append(line)
+    launch.record_exit(launcher.wait(), "".join(lines), log_directory)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     return launch
 

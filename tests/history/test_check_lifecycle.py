@@ -55,6 +55,7 @@ DEFECTS: dict[str, tuple[str, Callable[[Run], object]]] = {
     "two outcomes": ("job outcome", lambda run: run.launches["spare"].update(exit_status=TERMINATED_STATUS)),
     "drain without a signal": ("job outcome", lambda run: run.launches["drained"].update(signal_ns=None)),
     "drain fails": ("drain", lambda run: run.launches["drained"].update(exit_status=1)),
+    "no release": ("drain", lambda run: run.launches["drained"].update(exit_status=1, must_keep_directories=True)),
     "repeated step": ("drain", lambda run: run.logs["rank-1-1.jsonl"][-1].update(step_count=11)),
     "timeout in a drain": ("drain", lambda run: run.logs["rank-1-1.jsonl"].append(
         {"event": "call", "status": "timeout", "start_ns": 15, "end_ns": 25})),
@@ -78,3 +79,13 @@ def test_defect_is_reported(run: Run, defect: str, tmp_path: Path) -> None:
 def test_only_an_isolated_launcher_may_fail(run: Run, machine: str, expected: set[str], tmp_path: Path) -> None:
     run.launches["spare"].update(exit_status=1)
     assert list_violated_promises(run, tmp_path, [Isolation("partition", 40, 70, [machine])]) == expected
+
+
+@pytest.mark.parametrize("exit_status", [1, 2, TERMINATED_STATUS])
+@pytest.mark.parametrize("must_keep_directories", [False, True])
+def test_a_drain_in_a_partition_has_the_status_of_its_message(run: Run, exit_status: int, must_keep_directories: bool,
+                                                              tmp_path: Path) -> None:
+    run.launches["drained"].update(exit_status=exit_status, must_keep_directories=must_keep_directories)
+    is_valid = (exit_status, must_keep_directories) in ((1, True), (TERMINATED_STATUS, False))
+    promises = list_violated_promises(run, tmp_path, [Isolation("partition", 15, 25, ["drained"])])
+    assert promises == (set() if is_valid else {"drain"})
