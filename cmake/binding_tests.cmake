@@ -19,6 +19,7 @@ function(get_mpi_launcher implementation rank_count launcher)
 endfunction()
 
 # add_binding_test(NAME [EXPECT REGEX] COMMAND ...): the command must exit with status 0, and print REGEX if given.
+# A failed CHECK of a C program fails the test even if the job restarts that rank and succeeds.
 function(add_binding_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test "" EXPECT COMMAND)
   if(test_EXPECT)
@@ -28,9 +29,9 @@ function(add_binding_test name)
   add_test(NAME ${name} COMMAND ${test_COMMAND})
   # The timeout bounds a hang. The longest tests wait for 90 s, or start 50 jobs.
   set_tests_properties(${name} PROPERTIES LABELS bindings TIMEOUT 400 PROCESSORS 2
+                       FAIL_REGULAR_EXPRESSION "check failed:;nonzero exit status"
                        ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
   if(test_EXPECT)
-    set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "${test_EXPECT}"
-                                            FAIL_REGULAR_EXPRESSION "nonzero exit status")
+    set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "${test_EXPECT}")
   endif()
 endfunction()
