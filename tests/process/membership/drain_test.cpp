@@ -1,5 +1,4 @@
 // SIGTERM drains a host, and a job that cannot continue without it stops at a checkpoint.
-#include <thread>
 
 #include "membership/cluster_fixture.hpp"
 
@@ -187,9 +186,11 @@ TEST_F(ClusterDrain, AHostThatStopsAloneDoesNotStopTheRunningEpoch) {
   start_job(3);
   block_links({0, 1}, {2});
   signal_launcher(2, SIGTERM);
-  std::this_thread::sleep_for(std::chrono::seconds(6));
+  ASSERT_TRUE(wait_until([&] { return read_status(2).at("state") == "ending"; }));
   heal_links();
-  expect_exit_status({2}, 1);
+  const ProcessResult result = wait_for_exit(2);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("keep its directories"));
   ASSERT_TRUE(wait_for_log(0, "moving rank|the job failed"));
   ASSERT_EQ(count_matches(0, "the job failed"), 0U);
   wait_for_next_checkpoint(get_output_directory());

@@ -67,7 +67,8 @@ TEST_F(JobEnd, SigtermToAHostWhoseRanksHaveSucceededDoesNotStopTheJob) {
   start_program("--grace-period 1s", "late");
   wait_for_complete_host(1);
   ::kill(get_launcher(1).get_pid(), SIGTERM);
-  expect_exit_status({1}, 1);  // It has not learned the outcome.
+  expect_exit_status({1}, 1);
+  EXPECT_THAT(get_launcher(1).read_standard_error(), testing::HasSubstr("nor learned the job's outcome"));
   open_gate();
   expect_exit_status({0, 2}, 0);
 }
