@@ -77,12 +77,26 @@ void add_path_labels(const replay::ReplayConfig& config, const replay::TradeInpu
   add_destination("--closing", config.closing_path, is_input_unknown);
   add_destination("--output", config.output_directory,
                   is_input_unknown && replay::inspect_directory_content(config).has_run);
-  if (config.input_form == InputForm::kDeliveredFiles) {
-    add_trade_path_labels(files.paths, identity);
-  } else if (!files.paths.empty()) {
-    // The directory of a converted input may differ between hosts.
-    add_trade_path_labels({std::filesystem::path(config.input.trade_file).filename()}, identity);
+  add_trade_path_labels(files.paths, identity);
+  // The directory of a converted input may differ between hosts, but so may that of two nights with one file name.
+  // The name therefore counts only for commands that have no destination by which to tell their nights apart.
+  if (config.input_form != InputForm::kDeliveredFiles && !files.paths.empty() && config.closing_path.empty() &&
+      config.output_directory.empty()) {
+    identity.parameters.push_back(
+        {"the file name of --trades",
+         protocol::make_label_value(std::filesystem::path(config.input.trade_file).filename())});
   }
+}
+
+// A host that lacks its only input cannot know whether other hosts have converted events or trades at that path.
+std::string describe_input_kind(const replay::ReplayConfig& config, const replay::TradeInput& files,
+                                bool are_events_known) {
+  if (config.input_form != InputForm::kDeliveredFiles) {
+    return std::string(are_events_known ? "one converted input" : protocol::kUnknownValue);
+  }
+  std::error_code error;
+  const bool is_absent = files.paths.size() == 1 && !std::filesystem::exists(files.paths.front(), error);
+  return std::string(is_absent ? protocol::kUnknownValue : "a list of files to convert");
 }
 
 }  // namespace
@@ -113,6 +127,10 @@ protocol::JobIdentity make_replay_identity(const replay::ReplayConfig& config, c
     parameters.push_back({"the encoder of --export", protocol::abbreviate_value(config.encoder_version)});
   }
   add_path_labels(config, files, identity);
+  // It follows add_path_labels, because the list of files identifies the night even if this value is unknown.
+  if (!files.paths.empty()) {
+    add_input_parameters({{"kind of --trades", describe_input_kind(config, files, source != nullptr)}}, identity);
+  }
   return identity;
 }
 

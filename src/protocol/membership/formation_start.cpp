@@ -1,9 +1,18 @@
 // How a Formation gets its first membership: from its stored state, from the rendezvous, or from a running job.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "protocol/membership/formation.hpp"
 
 namespace rankscan::protocol {
+namespace {
+
+bool has_parameter(const JobIdentity& identity, const std::string& name) {
+  return std::ranges::count(identity.parameters, name, &JobParameter::name) != 0;
+}
+
+}  // namespace
 
 // An agent that its launcher has restarted is still part of the job. A new launcher goes to the rendezvous instead.
 void Formation::resume_job(Nanoseconds now) {
@@ -45,14 +54,17 @@ std::optional<std::string> Formation::describe_disagreement(const JobIdentity& j
       !has_common_label(job, join.identity)) {
     return std::nullopt;
   }
-  const std::vector<std::string>& names = options_.identity.input_parameter_names;
+  // A host that lacks a converted input takes its path for a file to convert, and describes it by other parameters.
+  std::vector<std::string> names = options_.identity.input_parameter_names;
+  const bool has_other_parameters = std::erase_if(names, [&](const std::string& name) {
+                                      return !has_parameter(job, name) || !has_parameter(join.identity, name);
+                                    }) != 0;
   const JobIdentity job_input = select_parameters(job, names);
   const JobIdentity sender_input = select_parameters(join.identity, names);
-  // A host that lacks a converted input takes its path for a file to convert, and so contradicts nothing.
-  if (sender_input.parameters.size() != job_input.parameters.size()) return std::nullopt;
   const std::string host_name = fmt::format("host {}", sender.host_id);
   const std::optional<std::string> difference =
-      !membership_ && sender.host_id < options_.host_count && options_.self.host_id < options_.host_count
+      !has_other_parameters && !membership_ && sender.host_id < options_.host_count &&
+              options_.self.host_id < options_.host_count
           ? describe_parameter_difference(job, owner, join.identity, host_name)
           : describe_parameter_difference(job_input, owner, sender_input, host_name);
   if (!difference) return std::nullopt;

@@ -124,6 +124,15 @@ class CommandIdentity : public testing::Test {
   }
   [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
 
+  // Writes trades.csv with one trade into a new directory, and returns the path of its conversion, trades.bin.
+  [[nodiscard]] std::string convert_trades(const std::string& directory_name, int quantity) const {
+    std::filesystem::create_directory(get_path(directory_name));
+    const std::string path = get_path(directory_name + "/trades");
+    std::ofstream(path + ".csv") << "symbol,side,quantity,price\nA,buy," << quantity << ",1\n";
+    EXPECT_EQ(run_rankscan("convert", {path + ".csv", path + ".bin"}).exit_status, 0);
+    return path + ".bin";
+  }
+
  private:
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
@@ -238,6 +247,35 @@ TEST_F(RunningReplay, ASpareWithoutShardsIsRefusedIfItNamesAnotherClosingFile) {
                              get_path("monday-output")),
                  "the path of --closing");
   EXPECT_EQ(read_file(get_path("monday.csv")), books);
+}
+
+TEST_F(RunningReplay, ASpareOfAnotherNightWithAnEqualFileNameFailsOnlyItself) {
+  start_job("--trades " + convert_trades("monday", 5));
+  expect_refusal("--spare", fmt::format("--trades {} --output {}", convert_trades("tuesday", 7), get_path("other")),
+                 "belongs to another job: the fingerprint of --trades");
+}
+
+TEST_F(RunningReplay, ASpareThatLacksTheBinaryTradeFileFailsOnlyItself) {
+  start_job("--trades " + convert_trades("monday", 5));
+  expect_refusal("--spare", fmt::format("--trades {} --output {}", get_path("absent.bin"), get_path("output")),
+                 kOtherJob);
+}
+
+TEST_F(CommandIdentity, AListThatExtendsABinaryTradeFileFailsTheStartOnAllHosts) {
+  const std::string short_list = convert_trades("monday", 5);
+  const std::string long_list = short_list + " " + get_path("monday/trades.csv");
+  for (const bool is_majority_short : {true, false}) {
+    std::vector<std::unique_ptr<Subprocess>> hosts;
+    for (const int host : {2, 1, 0}) {
+      hosts.push_back(start_replay_host(fmt::format("--node-rank {} --recover-timeout 20s", host),
+                                        "--trades " + ((host != 2) == is_majority_short ? short_list : long_list)));
+    }
+    for (const auto& host : hosts) {
+      const ProcessResult result = host->wait();
+      EXPECT_EQ(result.exit_status, 1) << result;
+      EXPECT_THAT(result.standard_error, HasSubstr("the hosts disagree about their job: the kind of --trades"));
+    }
+  }
 }
 
 TEST_F(CommandIdentity, AnotherCopyOfABinaryTradeFileFailsTheStartOnAllHosts) {
