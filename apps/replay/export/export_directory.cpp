@@ -110,8 +110,17 @@ void ExportDirectory::check_export_id() const {
   }
 }
 
+bool ExportDirectory::is_unused() const {
+  if (fs::exists(path_ / kStateName)) return is_emptied(path_);
+  return !fs::exists(path_) || std::ranges::all_of(list_entries(path_), is_ignored_entry);
+}
+
 void ExportDirectory::open_staging() const {
   check_export_directory(path_, true);
+  open_staging_beside_other_files();
+}
+
+void ExportDirectory::open_staging_beside_other_files() const {
   const fs::path state_path = path_ / kStateName;
   const bool has_state = fs::exists(state_path);
   if (!has_state || (is_emptied(path_) && read_export_id(path_) != export_id_)) {

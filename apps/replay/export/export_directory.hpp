@@ -37,9 +37,13 @@ class ExportDirectory {
 
   // Throws InputError if the directory is assigned to another export, or has the marker of another.
   void check_export_id() const;
+  // True if it is absent, or has neither a visible file nor the staging directory of any job.
+  [[nodiscard]] bool is_unused() const;
   // Assigns the directory to the export, and creates the staging directory. Throws InputError if it has other files or
   // another export.
   void open_staging() const;
+  // As open_staging, but accepts other files, such as the closing file that the caller has written there.
+  void open_staging_beside_other_files() const;
 
   // It precedes the first file of the plan, and an empty `content` replaces no earlier record.
   void record_plan(std::uint64_t plan_id, std::string_view content) const;

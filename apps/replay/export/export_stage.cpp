@@ -27,14 +27,24 @@ TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
           .on_statistics = options.on_statistics};
 }
 
-// Only a host with an output directory knows where the ranges are stored.
+// The record of the plan that this host's marker belongs to, or an empty string.
+std::string read_committed_plan(const fs::path& path) {
+  const StoredMarker marker = parse_marker(ExportDirectory(path, 0, 0).read_marker().value_or(""));
+  if (!marker.export_id || !marker.plan_id) return "";
+  return ExportDirectory(path, *marker.export_id, 0).read_plan(*marker.plan_id).value_or("");
+}
+
+// Only a host with an output directory knows where the ranges are stored. One with a committed plan can keep that.
 template <typename Value>
 Value run_on_output(Communicator& communicator, const ExportOptions& options, HostOutput& output,
                     const std::string& purpose, const std::function<Value(const SavedOutput&)>& function) {
   TaskOptions task_options = make_task_options(options, "export plan");
   task_options.identity.emplace_back("purpose", purpose);
-  task_options.get_locality = [&output, is_only_host = communicator.get_host_count() == 1](std::size_t /*index*/) {
-    if (is_only_host || output.try_open() != nullptr) return TaskLocality::kAvailable;
+  task_options.get_locality = [&, is_only_host = communicator.get_host_count() == 1](std::size_t /*index*/) {
+    if (is_only_host) return TaskLocality::kAvailable;
+    if (output.try_open() != nullptr) {
+      return read_committed_plan(options.directory).empty() ? TaskLocality::kAvailable : TaskLocality::kPreferred;
+    }
     print_diagnostic("warning: this host exports nothing: " + output.get_error());
     return TaskLocality::kUnavailable;
   };

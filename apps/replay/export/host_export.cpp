@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <fstream>
 
 #include "base/field_codec.hpp"
 #include "replay/input/input_error.hpp"
@@ -30,6 +31,19 @@ HostExport::TaskSummary decode_summary(const TaskResult& result) {
 
 bool are_different(std::optional<std::uint64_t> first_hash, std::optional<std::uint64_t> second_hash) {
   return first_hash && second_hash && first_hash != second_hash;
+}
+
+// Release 0.4.0 has given fewer columns to an export without records, and has not escaped a formula that follows a line
+// break in a CSV field. Its other files have the bytes that this release writes.
+bool may_differ_since_release_0_4(const fs::path& path, const ExportedFile& file, ExportFormat format) {
+  if (file.totals.record_count == 0) return true;
+  if (format != ExportFormat::kCsv) return false;
+  std::ifstream stream(path, std::ios::binary);
+  std::uint64_t line_count = 0;
+  for (std::string line; std::getline(stream, line); ++line_count) {
+    if (line.find('\r') != std::string::npos) return true;
+  }
+  return line_count != file.row_count + 1;
 }
 
 std::string get_host_name() {
@@ -97,6 +111,7 @@ void HostExport::open_directory() {
   had_all_files_ = marker.files.size() > 1 && std::ranges::all_of(marker.files, is_present);
   const bool has_equal_records = plan_.run.totals || (marker.content_hash && marker.content_hash == plan_.content_hash);
   if (marker.plan_id != plan_.plan_id || !has_equal_records) return;
+  is_from_release_0_4_ = !marker.export_id;
   for (std::size_t index = 0; index < plan_.files.size(); ++index) {
     const auto entry = marker.files.find(get_file_name(index));
     if (entry != marker.files.end() && is_present(*entry)) intact_files_.emplace(index, TaskSummary{entry->second});
@@ -151,6 +166,10 @@ std::optional<HostExport::TaskSummary> HostExport::find_intact_file(std::size_t 
   if (!summary) return std::nullopt;
   const bool is_staged = !summary->staged_path.empty();
   const fs::path path = is_staged ? fs::path(summary->staged_path) : directory_.get_path(get_file_name(index));
+  if (!is_staged && is_from_release_0_4_ &&
+      may_differ_since_release_0_4(path, summary->file, options_.content.format)) {
+    return std::nullopt;
+  }
   return is_file_intact(path, summary->file) ? summary : std::nullopt;
 }
 
@@ -200,7 +219,7 @@ void HostExport::publish_files(std::span<const TaskResult> results) {
   for (std::size_t index = 0; index < results.size(); ++index) {
     const TaskSummary summary = decode_summary(results[index]);
     if (summary.file.process_token != get_process_token() || summary.staged_path.empty()) continue;
-    // An earlier call may have renamed it. Any file that it replaces has had the same bytes, or is damaged.
+    // An earlier call may have renamed it. Any file that it replaces has had the same rows, or is damaged.
     try_rename(summary.staged_path, directory_.get_path(get_file_name(index)));
   }
   directory_.sync();

@@ -83,6 +83,7 @@ class HostExport {
   std::once_flag open_flag_;
   std::once_flag warning_flag_;
   bool had_all_files_ = false;              // Of the earlier marker.
+  bool is_from_release_0_4_ = false;        // Of the marker that has listed intact_files_.
   std::set<std::uint64_t> sharing_tokens_;  // Of the processes that write to this directory.
   std::uint64_t present_file_count_ = 0;
   bool has_lost_directory_ = false;

@@ -26,9 +26,15 @@ bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agr
   if (!bytes || bytes->empty()) return false;
   const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
   const StoredMarker marker = parse_marker(text);
-  directory.open_staging();
+  directory.open_staging_beside_other_files();
   directory.record_plan(marker.plan_id.value(), "");
-  directory.commit_marker(text, [&](const std::string& name) { return !marker.files.contains(name); });
+  // Release 0.4.0 has recorded no plan, and has written some files with other bytes.
+  const StoredMarker earlier = parse_marker(directory.read_marker().value_or(""));
+  if (earlier.plan_id) directory.record_plan(*earlier.plan_id, "");
+  directory.commit_marker(text, [&](const std::string& name) {
+    return !marker.files.contains(name) ||
+           (earlier.files.contains(name) && earlier.files.at(name).checksum != marker.files.at(name).checksum);
+  });
   return directory.read_marker() == text;
 } catch (const std::system_error& error) {
   print_diagnostic(fmt::format("warning: {}", error.what()));
@@ -50,18 +56,23 @@ MarkerSummary summarize_marker(const ExportSummary& exported) {
 
 LauncherExport::LauncherExport(const ReplayConfig& config)
     : directory_(config.export_directory), io_timeout_ns_(config.io_timeout_ns) {
-  if (!directory_.empty()) initial_time_ = read_modification_time(directory_ / kExportMarkerName);
+  if (directory_.empty()) return;
+  initial_time_ = read_modification_time(directory_ / kExportMarkerName);
+  initial_directory_time_ = read_modification_time(directory_);
 }
 
 void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const {
   // A script may move a shared export once any host has exited.
   if (directory_.empty() || progress.audited_marker_hash == agreed.hash) return;
   const std::vector<std::uint64_t> own_hashes(progress.marker_hashes.begin(), progress.marker_hashes.end());
-  const auto update_directory = [agreed, own_hashes, path = directory_, initial_time = initial_time_] {
+  const auto update_directory = [agreed, own_hashes, path = directory_, initial_time = initial_time_,
+                                 initial_directory_time = initial_directory_time_] {
     const ExportDirectory directory(path, agreed.export_id, generate_random_id());
     const std::filesystem::path marker_path = directory.get_path(kExportMarkerName);
     const std::optional<std::string> stored = directory.read_marker();
     if (stored && hash_marker(*stored) == agreed.hash) return;
+    // Once a script has moved the directory or its files away, the path belongs to the next job.
+    const bool was_moved = read_modification_time(path) != initial_directory_time && directory.is_unused();
     // The files that this host's ranks have left there may be what has filled the disk.
     ExportDirectory(path, agreed.export_id, agreed.job_id).remove_staging();
     directory.check_export_id();
@@ -70,7 +81,7 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
       throw std::runtime_error(fmt::format("{} is not this job's, and is kept because a later job may have written it",
                                            marker_path.string()));
     }
-    if (std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
+    if (!was_moved && std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
     if (stored && std::filesystem::remove(marker_path)) directory.sync();
     print_diagnostic(
         fmt::format("warning: this host had no ranks at the job's end, so {} has no {}; use that of a host with ranks",

@@ -28,6 +28,7 @@ class LauncherExport {
   std::filesystem::path directory_;
   std::int64_t io_timeout_ns_;
   std::optional<std::filesystem::file_time_type> initial_time_;  // Of the marker.
+  std::optional<std::filesystem::file_time_type> initial_directory_time_;
 };
 
 }  // namespace rankscan::replay

@@ -1,6 +1,7 @@
 // Exports on several hosts, under faults, and of stored runs of earlier versions. tests/parquet checks the values.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -90,21 +91,23 @@ class ExportJob : public testing::Test {
     return get_path(fmt::format("export-{}", is_shared ? 0 : host));
   }
 
+  void start_host(int host, const std::string& hold, const std::string& options = "") {
+    const std::string words = fmt::format(
+        "run -n {0} --nodes {0} --node-rank {1} --rendezvous {2} --job-name job-{3} --max-restarts 9 --timeout 1s "
+        "--takeover-after 1s {4}",
+        kHostCount, host, make_rendezvous(9000 + 100 * job_count), job_count, options);
+    hosts[host] = std::make_unique<Subprocess>(
+        make_rankscan_command(words, {"--key-file", key_file, "--state-directory", get_path("state"), "--",
+                                      get_program_path("export_rank")}),
+        std::vector{"OUTPUT=" + get_output_path(host).string(), "EXPORT=" + get_export_path(host).string(),
+                    std::string(is_nested ? "NESTED=1" : "NESTED="), "HOLD=" + (host == kFaultyHost ? hold : ""),
+                    "HOLD_FILE=" + get_path("hold").string()});
+  }
+
   // The faulty host waits at the point `hold`.
   void start_job(const std::string& hold = "") {
     ++job_count;
-    for (int host = 0; host < kHostCount; ++host) {
-      const std::string words = fmt::format(
-          "run -n {0} --nodes {0} --node-rank {1} --rendezvous {2} --job-name job-{3} --max-restarts 9 --timeout 1s "
-          "--takeover-after 1s",
-          kHostCount, host, make_rendezvous(9000 + 100 * job_count), job_count);
-      hosts[host] = std::make_unique<Subprocess>(
-          make_rankscan_command(words, {"--key-file", key_file, "--state-directory", get_path("state"), "--",
-                                        get_program_path("export_rank")}),
-          std::vector{"OUTPUT=" + get_output_path(host).string(), "EXPORT=" + get_export_path(host).string(),
-                      std::string(is_nested ? "NESTED=1" : "NESTED="), "HOLD=" + (host == kFaultyHost ? hold : ""),
-                      "HOLD_FILE=" + get_path("hold").string()});
-    }
+    for (int host = 0; host < kHostCount; ++host) start_host(host, hold);
     ASSERT_TRUE(hold.empty() || wait_until([&] { return exists(get_path("hold")); }));
   }
 
@@ -183,6 +186,69 @@ TEST_F(ExportJob, ARerunKeepsAnExportThatWasGatheredInOneDirectory) {
     expect_all_rows();
     EXPECT_EQ(list_data_files(paths[0]), gathered_paths);
   }
+}
+
+// The export is gathered on host 2, and host 0 has lost its directories.
+class GatheredExport : public ExportJob {
+ protected:
+  void gather_export() {
+    start_job();
+    const std::vector<fs::path> paths = expect_all_rows();
+    for (const int host : {0, 1}) {
+      for (const fs::path& path : list_data_files(paths[host])) fs::copy(path, paths[2]);
+    }
+    gathered_paths = list_data_files(paths[2]);
+    fs::remove_all(get_output_path(0));
+    fs::remove_all(get_export_path(0));
+  }
+
+  std::size_t count_files_that_a_resume_removes() {
+    start_job();
+    expect_all_rows();
+    return std::ranges::count_if(gathered_paths, [](const fs::path& path) { return !exists(path); });
+  }
+
+  std::set<fs::path> gathered_paths;
+};
+
+TEST_F(GatheredExport, ItOutlastsTheRepairOfThePlanningHost) {
+  gather_export();
+  EXPECT_EQ(count_files_that_a_resume_removes(), 0);
+}
+
+using KnownIssueGatheredExport = GatheredExport;
+
+// Release 0.4.0 has recorded no plan, and only the lost directory of host 0 would give the same one again.
+TEST_F(KnownIssueGatheredExport, ItOutlastsTheRepairWithoutARecordOfItsPlan) {
+  gather_export();
+  for (const int host : {1, 2}) {
+    for (const fs::path& path : fs::directory_iterator(get_export_path(host) / ".rankscan-export")) {
+      if (path.filename().native().starts_with("plan-")) fs::resize_file(path, 0);
+    }
+  }
+  const std::size_t removed_count = count_files_that_a_resume_removes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_count, 0), "removed_count");
+}
+
+using KnownIssueExportJob = ExportJob;
+
+// The launcher of `rankscan run` does not know its program's export directory, and starts no rank on this host.
+TEST_F(KnownIssueExportJob, AHostWithoutRanksKeepsNoStaleMarker) {
+  start_job();
+  for (const fs::path& path : expect_all_rows()) {
+    for (const fs::path& file : list_data_files(path)) remove(file);
+  }
+  const std::string stale_marker = read_file(get_export_path(2) / "_export.json");
+  ++job_count;
+  for (const int host : {0, 1}) start_host(host, "marker", "--start-timeout 1s");
+  ASSERT_TRUE(wait_until([&] { return exists(get_path("hold")); }));
+  start_host(2, "", "--start-timeout 1s");
+  ASSERT_TRUE(wait_until([&] { return hosts[2]->read_standard_error().find("as a spare") != std::string::npos; }));
+  remove(get_path("hold"));
+  expect_all_rows({0, 1});
+  const bool keeps_stale_marker = hosts[2]->wait().exit_status == 0 && exists(get_export_path(2) / "_export.json") &&
+                                  read_file(get_export_path(2) / "_export.json") == stale_marker;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_stale_marker), "keeps_stale_marker");
 }
 
 TEST_F(ExportJob, HostsWithDifferentRunsExportNothing) {
@@ -487,6 +553,24 @@ TEST_F(RepeatedExport, ReusesTheFilesOfAnEarlierRelease) {
   EXPECT_TRUE(fs::equivalent(path, get_path("link")));
   EXPECT_TRUE(read_export({get_path("export")}) ==
               split_rows(run_rankscan("records --columns all", {stored / "file-run"}).standard_output));
+}
+
+// Release 0.4.0 has written these exports, with fewer columns and with a formula that is not escaped.
+TEST_F(RepeatedExport, WritesTheFilesOfAnEarlierReleaseAgainIfTheirBytesDiffer) {
+  const fs::path stored = fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.4.0";
+  for (const std::string name : {"empty-run", "formula-run"}) {
+    fs::copy(stored / (name + "-export"), get_path(name), fs::copy_options::recursive);
+    const auto earlier_text = read_file(*list_data_files(get_path(name)).begin());
+    for (const std::string& export_name : {name, name + "-expected"}) {
+      const ProcessResult result =
+          run_rankscan("records --export-format csv", {stored / name, "--export", get_path(export_name)});
+      ASSERT_EQ(result.exit_status, 0) << result;
+      ASSERT_EQ(list_data_files(get_path(export_name)).size(), 1);
+    }
+    const std::string text = read_file(*list_data_files(get_path(name)).begin());
+    EXPECT_NE(text, earlier_text);
+    EXPECT_EQ(text, read_file(*list_data_files(get_path(name + "-expected")).begin()));
+  }
 }
 
 TEST(ExportCommand, RefusesADirectoryWithOtherFilesOrAnotherExport) {

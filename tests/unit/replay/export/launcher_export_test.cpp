@@ -1,6 +1,7 @@
 // What a launcher does after a complete job whose result is too large for the outcome.
 #include "replay/worker/launcher_export.hpp"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -41,6 +42,64 @@ TEST_F(LauncherWithoutRanks, RetiresANewMarkerOnlyIfItsOwnRanksHaveWrittenIt) {
   monitor.on_marker(hash_marker("stale"));
   launcher.complete_marker(agreed, monitor.get_progress());
   EXPECT_FALSE(exists(marker_path));
+}
+
+// The job's marker lists one file, which another host has.
+class LauncherWithAgreedMarker : public LauncherWithoutRanks {
+ protected:
+  LauncherWithAgreedMarker() {
+    agreed = summarize_marker({.make_marker = [this] { return marker; }});
+    // A change within the resolution of the file system's clock must still give another time.
+    last_write_time(directory.get_path(), last_write_time(directory.get_path()) - std::chrono::hours(1));
+  }
+
+  // As release 0.4.0 has written it, without an export_id.
+  static std::string make_marker(const std::string& file_name, int checksum) {
+    return fmt::format(R"({{"row_count": 1, "files": [{{"name": "{}", "row_count": 1, "byte_count": 1, "xxh3": "{}",
+                           "record_count": 1, "digest": "0"}}]}})",
+                       file_name, checksum);
+  }
+
+  std::string file_name = "part-0000000000000001-00000.csv";
+  std::string marker = make_marker(file_name, 1);
+};
+
+TEST_F(LauncherWithAgreedMarker, WritesItBesideItsClosingFile) {
+  const LauncherExport launcher(config);
+  std::ofstream(directory.get_path() / "books.csv") << "books";
+  launcher.complete_marker(agreed, monitor.get_progress());
+  EXPECT_EQ(test::read_file(marker_path), marker);
+}
+
+TEST_F(LauncherWithAgreedMarker, DoesNotWriteItIntoADirectoryThatWasCreatedAgain) {
+  const LauncherExport launcher(config);
+  remove(directory.get_path());
+  create_directory(directory.get_path());
+  launcher.complete_marker(agreed, monitor.get_progress());
+  EXPECT_TRUE(is_empty(directory.get_path()));
+}
+
+TEST_F(LauncherWithAgreedMarker, DoesNotWriteItIntoADirectoryWhoseFilesWereMoved) {
+  const LauncherExport late_launcher(config);
+  LauncherExport(config).complete_marker(agreed, monitor.get_progress());
+  ASSERT_TRUE(remove(marker_path));
+  late_launcher.complete_marker(agreed, monitor.get_progress());
+  EXPECT_FALSE(exists(marker_path));
+}
+
+TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
+  const ExportDirectory export_directory(directory.get_path(), agreed.export_id, 1);
+  export_directory.open_staging();
+  export_directory.remove_staging();
+  const std::string other_name = "part-0000000000000002-00000.csv";
+  for (const auto& [name, checksum, is_kept] :
+       {std::tuple(other_name, 1, false), {file_name, 2, false}, {file_name, 1, true}}) {
+    std::ofstream(directory.get_path() / name) << "x";
+    std::ofstream(marker_path) << make_marker(name, checksum) << '\n';
+    LauncherExport(config).complete_marker(agreed, monitor.get_progress());
+    EXPECT_EQ(test::read_file(marker_path), marker);
+    EXPECT_EQ(exists(directory.get_path() / name), is_kept) << name << " with the checksum " << checksum;
+  }
 }
 
 TEST_F(LauncherWithoutRanks, DoesNotRecomputeTheBooksOfALargeNight) {
