@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
+#include <functional>
 #include <memory>
 
 #include "base/field_codec.hpp"
@@ -30,9 +32,10 @@ struct WorkerOptions {
   ShardOptions shards;
   std::string scratch_directory;
   bool has_other_launchers = false;
+  std::string result_path;  // For write_result.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.input, self.shards, self.scratch_directory, self.has_other_launchers);
+    return std::tie(self.input, self.shards, self.scratch_directory, self.has_other_launchers, self.result_path);
   }
 };
 
@@ -64,8 +67,8 @@ fs::path lock_directory(const std::string& directory) {
   throw_not_empty(directory);
 }
 
-replay::EventSummary write_shards(Communicator& communicator, const replay::TradeInput& input,
-                                  const ShardOptions& shards, const fs::path& scratch_directory) {
+replay::IngestedInput write_shards(Communicator& communicator, const replay::TradeInput& input,
+                                   const ShardOptions& shards, const fs::path& scratch_directory) {
   replay::IngestOptions options{.input = input,
                                 .directory = shards.directory,
                                 .scratch_directory = scratch_directory,
@@ -75,13 +78,37 @@ replay::EventSummary write_shards(Communicator& communicator, const replay::Trad
   options.has_given_step_count = shards.step_count != 0;
   if (options.has_given_step_count)
     options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
-  if (!shards.generated) return replay::ingest_trades(communicator, options).summary;
+  if (!shards.generated) return replay::ingest_trades(communicator, options);
   const replay::InputConfig config{.event_count = shards.generated->event_count,
                                    .seed = shards.generated->seed,
                                    .book_count = static_cast<std::uint32_t>(shards.generated->book_count)};
   return replay::ingest_events(
-             communicator, [&] { return replay::open_event_reader(config); }, options)
-      .summary;
+      communicator, [&] { return replay::open_event_reader(config); }, options);
+}
+
+// The job's result, which its outcome carries to the hosts without ranks. All results have one length.
+std::string format_result(const replay::IngestedInput& shards) {
+  return fmt::format("{:016x}{:016x}", replay::get_input_id(shards.summary), shards.events.get_fingerprint());
+}
+
+// It does not truncate the file, which another process may be reading.
+void write_result(const std::string& path, const std::string& result) {
+  std::ofstream(path, std::ios::in | std::ios::out) << result;
+}
+
+std::string read_result(const std::string& path) {
+  std::string result;
+  std::ifstream(path) >> result;
+  return result;
+}
+
+// The ranks refuse another job's shards, but a host may have had none.
+void check_own_shards(const std::string& directory, const std::string& result) {
+  if (!DataSet::is_committed(directory)) return;
+  if (format_result(replay::describe_event_set(DataSet::open_local(directory))) == result) return;
+  throw replay::InputError(fmt::format(
+      "the job is complete, but this host has had no rank, and {} has the shards of another conversion; remove them",
+      directory));
 }
 
 protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const ShardOptions& shards) {
@@ -110,7 +137,8 @@ int run_worker(const std::string& options_path) {
   if (options.has_other_launchers || communicator.rank() == 0) {
     input.on_notice = [](std::string_view notice) { print_diagnostic(notice); };
   }
-  write_shards(communicator, input, options.shards, options.scratch_directory);
+  write_result(options.result_path,
+               format_result(write_shards(communicator, input, options.shards, options.scratch_directory)));
   communicator.declare_job_complete();
   return EXIT_SUCCESS;
 }
@@ -125,7 +153,8 @@ replay::EventSummary convert_to_shards(const replay::TradeInput& input, const Sh
     if (is_new) sync_parent_directory(fs::canonical(options.directory));
     const replay::WorkDirectory work_directory;
     Communicator communicator = replay::connect_local_job();
-    replay::EventSummary summary = write_shards(communicator, input, options, work_directory.get_path() / "scratch");
+    replay::EventSummary summary =
+        write_shards(communicator, input, options, work_directory.get_path() / "scratch").summary;
     fs::remove(lock_path);
     return summary;
   } catch (...) {
@@ -151,12 +180,21 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   const replay::ResolvedInput resolved(input);
   const replay::WorkDirectory work_directory;
   File file = File::create_unnamed(work_directory.get_path());
-  file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
-                                               work_directory.get_path() / "scratch", launch.node_count > 0}));
+  const File result_file = File::create_unnamed(work_directory.get_path());
+  const std::string result_path = result_file.get_descriptor_path();
+  file.write_at(
+      0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
+                                     work_directory.get_path() / "scratch", launch.node_count > 0, result_path}));
   launch.rank_count = launch.get_host_count();
   launch.identity = make_job_identity(resolved.get_input(), options);
   launch.may_reuse_identity = false;  // It does not cover the contents of the files.
-  return launch_workers(launch, kConvertWorkerCommandName, {"--options=" + file.get_descriptor_path().string()});
+  const int exit_status =
+      launch_workers(launch, kConvertWorkerCommandName, {"--options=" + file.get_descriptor_path().string()},
+                     {.read_result_summary = std::bind_front(read_result, result_path),
+                      .write_result_summary = std::bind_front(write_result, result_path)});
+  if (exit_status == EXIT_SUCCESS && launch.node_count > 0)
+    check_own_shards(options.directory, read_result(result_path));
+  return exit_status;
 }
 
 void add_convert_worker_command(CLI::App& app, int& exit_status) {

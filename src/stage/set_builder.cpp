@@ -59,6 +59,17 @@ struct HostFlag {
   static auto get_fields(auto& self) { return std::tie(self.is_set); }
 };
 
+// A host may have missed several replacements, so a record also lists the sets that its predecessors have replaced, the
+// latest first. Those of its own writer are omitted, because a program that returns to a mark can write them again.
+void inherit_replaced_origins(std::span<const std::uint64_t> inherited_ids, std::uint64_t origin_id,
+                              std::vector<std::uint64_t>& replaced_ids) {
+  constexpr std::size_t kMaxReplacedOriginCount = 512;
+  for (const std::uint64_t id : inherited_ids) {
+    if (replaced_ids.size() >= kMaxReplacedOriginCount) return;
+    if (!have_same_writer(id, origin_id) && std::ranges::count(replaced_ids, id) == 0) replaced_ids.push_back(id);
+  }
+}
+
 }  // namespace
 
 struct SetBuilder::DirectoryReport {
@@ -175,12 +186,14 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
                  (is_stored && std::ranges::count(reports, origin_id, &DirectoryReport::own_origin_id) != 0);
   recorded_origin_ids_ = is_stored ? record->replaced_origin_ids : std::vector<std::uint64_t>();
   std::set<std::uint64_t> replaced_ids(recorded_origin_ids_.begin(), recorded_origin_ids_.end());
+  std::vector<std::uint64_t> inherited_ids;
   bool replaces_own_key = false;
   for (std::size_t host = 0; host < summaries.size(); ++host) {
     for (const RecordSummary& summary : summaries[host]) {
       if (summary.origin_id == origin_id || is_resumable(summary)) continue;
       if (replaces_other_set || summary.status == input::SetStatus::kRemoved || (summary.key == key && is_resumed)) {
         replaced_ids.insert(summary.origin_id);
+        std::ranges::copy(summary.replaced_origin_ids, std::back_inserter(inherited_ids));
         replaces_own_key = replaces_own_key || summary.key == key;
       } else if (is_new && !record && !is_obsolete(summary, summaries) && !is_from_later_call(summary)) {
         // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
@@ -201,7 +214,10 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
         fmt::format("warning: writing the data set in {} again, because a resume needs an identity", path));
   }
   replaced_origin_ids_.assign(replaced_ids.begin(), replaced_ids.end());
-  if (!is_stored) recorded_origin_ids_ = replaced_origin_ids_;
+  if (!is_stored) {
+    inherit_replaced_origins(inherited_ids, origin_id, replaced_origin_ids_);
+    recorded_origin_ids_ = replaced_origin_ids_;
+  }
   state_.assign_set_id(first_report.set_id);
   state_.assign_origin(origin_id, !is_committed_ || !options_.is_durable);
   if (replaces_own_key || !recorded_origin_ids_.empty()) {

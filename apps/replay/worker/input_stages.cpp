@@ -92,7 +92,11 @@ IngestedInput InputStages::ingest_files(bool has_other_launchers) {
   }
   IngestOptions options = make_ingest_options(config_.get_event_set_directory());
   options.input = trade_input_;
-  options.replaces_other_set = !has_unresumed_run;
+  // The plan does not cover the stored run of a host that has got its ranks after the stage `start`.
+  const bool has_unplanned_run = config_.stored_run.has_run && config_.stored_run.has_event_set &&
+                                 config_.stored_run.event_identity_hash != plan_.kept_identity_hash &&
+                                 plan_.kept_identity_hash != kAmbiguousIdentityHash;
+  options.replaces_other_set = !has_unresumed_run && !has_unplanned_run;
   options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
   if (!has_unresumed_run && plan_.kept_identity_hash != 0) options.kept_identity_hash = plan_.kept_identity_hash;
   options.temporary_directory = config_.work_directory + "/converted.tmp";

@@ -164,6 +164,22 @@ TEST_F(DataSetOrigin, TheSetOfAHostThatMissedItsReplacementIsIgnored) {
   EXPECT_EQ(expect_success(), fingerprint);
 }
 
+TEST_F(DataSetOrigin, TheSetOfAHostThatMissedSeveralReplacementsIsIgnored) {
+  settings_["INPUT"] = "";
+  create_file("changed");
+  start_job(3);
+  for (const int host : {0, 1, 2}) wait_for_host(host);
+  std::filesystem::remove(get_path("changed"));
+  std::string fingerprint;
+  for (int replacement = 0; replacement < 3; ++replacement) {
+    start_job(2);
+    fingerprint = expect_success();
+  }
+  settings_["OPEN"] = "1";
+  start_job(3);
+  EXPECT_EQ(expect_success(), fingerprint);
+}
+
 TEST_F(DataSetOrigin, ASetOfRelease04IsOpenedResumedAndReplaced) {
   std::filesystem::create_directories(get_directory(0));
   std::filesystem::copy(RANKSCAN_SOURCE_DIRECTORY "/tests/process/data_set/stored/0.4.0/set", get_directory(0));

@@ -1,6 +1,7 @@
 // What a conversion or a replay finds in its directories, and must not adopt, replace or remove.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <list>
@@ -50,6 +51,46 @@ TEST_F(KeptFiles, AConversionOnSeveralHostsRefusesExistingShards) {
   EXPECT_THAT(run_rankscan("convert -n 2 --virtual-nodes 2", {trades_, get_path("shards/host-0")}).standard_error,
               HasSubstr("is not empty"));
   EXPECT_EQ(read_directory_content(get_path("shards")), content);
+}
+
+// Host 1 starts once both spares have learned that it is missing. One spare shares the job's directory.
+TEST_F(KeptFiles, AHostWithoutRanksFailsOnlyBesideTheShardsOfAnotherConversion) {
+  ASSERT_EQ(run_rankscan("convert -n 2 --generate 10", {get_path("other")}).exit_status, 0);
+  const DirectoryContent content = read_directory_content(get_path("other"));
+  const auto make_command = [&](const std::string& role, const std::string& name) {
+    return make_rankscan_command(
+        fmt::format("convert -n 2 --nodes 2 {} --rendezvous {}", role, make_rendezvous()),
+        {"--key-file", key_file_, "--state-directory", get_path("state-" + name), trades_, get_path(name)});
+  };
+  Subprocess first_host(make_command("--node-rank 0", "shards"));
+  Subprocess sharing_spare(make_command("--spare", "shards"));
+  Subprocess other_spare(make_command("--spare", "other"));
+  for (const Subprocess* const spare : {&sharing_spare, &other_spare}) {
+    ASSERT_TRUE(wait_until([&] { return spare->read_standard_error().find("host 1") != std::string::npos; }));
+  }
+  Subprocess second_host(make_command("--node-rank 1", "shards"));
+  for (Subprocess* const host : {&first_host, &second_host, &sharing_spare}) {
+    const ProcessResult result = host->wait();
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+  const ProcessResult result = other_spare.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("has the shards of another conversion"));
+  EXPECT_EQ(result.standard_output, "");
+  EXPECT_EQ(read_directory_content(get_path("other")), content);
+}
+
+using KnownIssueKeptFiles = KeptFiles;
+
+// The directories are those of a conversion whose hosts were killed between the commit records of hosts 0 and 1.
+TEST_F(KnownIssueKeptFiles, AConversionThatWasKilledInItsCommitCanBeRepeated) {
+  ASSERT_EQ(convert_on_two_hosts("", "shards").exit_status, 0);
+  remove_all(get_path("state"));
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(get_path("shards/host-1")), {})) {
+    if (path.extension() == ".commit") remove(path);
+  }
+  const ProcessResult result = convert_on_two_hosts("", "shards");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "already has the data set of an earlier run");
 }
 
 TEST_F(KeptFiles, AJobNameTellsAConversionFromAnEarlierOneOfTheSameFileNames) {

@@ -471,6 +471,23 @@ TEST_F(NightWithLateHost, ItFailsAloneWithTheExportOfAnotherRun) {
   EXPECT_EQ(read_marker(2), earlier_marker);
 }
 
+// The conversion waits for a file that only host 2 has, so that host gets its ranks before the events are written.
+TEST_F(NightWithLateHost, ItKeepsTheEventsOfAnotherRunIfItJoinsTheConversion) {
+  correct_trades();
+  ASSERT_TRUE(remove(get_path(1, "part-1.csv")));
+  const auto hashes = hash_files(get_path(2, "output/events"));
+  const std::string options = "--resume --start-timeout 1s";
+  for (const int host : {0, 1}) start_host(host, options);
+  ASSERT_TRUE(wait_for_message(0, "part-1.csv"));
+  start_host(2, options);
+  for (const auto& [host, launcher] : launchers_) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("output/events on host 2 has another data set"));
+  }
+  EXPECT_EQ(hash_files(get_path(2, "output/events")), hashes);
+}
+
 class NightWithFullDirectory : public Night, public testing::WithParamInterface<const char*> {};
 
 // In "output", the first file that does not fit is that of a parsing task.
