@@ -321,9 +321,10 @@ void DirectoryValidator::supersede_earlier_runs(Findings& findings) const {
   io_.run_task([directory = directory_, own_run_id] {
     const std::optional<std::vector<std::byte>> content =
         own_run_id ? directory->read_file(kManifestName) : std::nullopt;
-    if (!content) return;
+    // A concurrent job may have replaced the manifest since the inspection, or may do so while the copy is written.
+    if (!content || decode_manifest(*content, directory->get_path()).get_start().run_id != *own_run_id) return;
     directory->publish_file(fmt::format("{}.{:016x}", kManifestName, *own_run_id), *content);
-    directory->remove_file(kManifestName);
+    if (directory->read_file(kManifestName) == content) directory->remove_file(kManifestName);
   });
 }
 

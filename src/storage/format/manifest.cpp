@@ -216,9 +216,17 @@ void check_same_identity(const RunIdentity& found, const RunIdentity& expected, 
 
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
   if (found.identity_id == expected.identity_id) {
+    const auto has_name = [](const RunIdentity& identity, const std::string& name) {
+      return std::ranges::count(identity, name, &RunIdentity::value_type::first) != 0;
+    };
     for (const auto& parameter : found.identity) {
-      const auto other = std::ranges::find(expected.added_identity, parameter.first, &RunIdentity::value_type::first);
-      if (other != expected.added_identity.end()) check_same_identity({parameter}, {*other}, origin);
+      // Release 0.4 has stored only the last value of a repeated name.
+      const std::string second_name = parameter.first + " #2";
+      const bool is_last_value =
+          has_name(expected.added_identity, second_name) && !has_name(found.identity, second_name);
+      const RunIdentity& candidates = is_last_value ? expected.unordered_identity : expected.added_identity;
+      const auto other = std::ranges::find(candidates, parameter.first, &RunIdentity::value_type::first);
+      if (other != candidates.end()) check_same_identity({parameter}, {*other}, origin);
     }
     return;
   }

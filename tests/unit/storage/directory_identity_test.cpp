@@ -1,5 +1,6 @@
 // Which directories a job takes for those of its run, and for one and the same.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/merged_output.hpp"
 #include "unit/storage/model_job.hpp"
@@ -171,6 +172,47 @@ TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskIsRe
   }
   EXPECT_THAT(job.run().message(), HasSubstr("belongs to another run"));
   EXPECT_TRUE(has_other_job);
+}
+
+// Two jobs supersede one run. The second runs before each file operation of the first in turn, among those that precede
+// or follow the first job's copy of the earlier manifest. Returns how often the second job's manifest is lost.
+int count_lost_manifests(bool is_after_copy) {
+  const std::string path = "/data/output/manifest.json";
+  int lost_count = 0;
+  int race_count = 0;
+  for (std::uint64_t index = 0; index < 30; ++index) {
+    const auto disk = std::make_shared<ModelDisk>();
+    const ModelJobConfig config{.disks = {disk}, .hosts = {0}, .resume = true, .has_identity = false};
+    run_until_step(config, 4);
+    const auto earlier_manifest = disk->read_files().at(path);
+    auto other_manifest = earlier_manifest;
+    ModelJob job(config);
+    job.inject_fault(0, index, [&] {
+      const auto files = disk->read_files();
+      const bool has_copy = std::ranges::any_of(disk->list_paths(path + "."),
+                                                [](const std::string& name) { return !name.ends_with(".tmp"); });
+      if (has_copy != is_after_copy || !files.contains(path) || files.at(path) != earlier_manifest) return 0;
+      run_until_step(config, 4);
+      other_manifest = disk->read_files().at(path);
+      ++race_count;
+      return 0;
+    });
+    std::ignore = job.run();
+    const auto is_other_manifest = [&](const auto& file) { return file.second == other_manifest; };
+    if (std::ranges::none_of(disk->read_files(), is_other_manifest)) ++lost_count;
+  }
+  EXPECT_GT(race_count, 0);
+  return lost_count;
+}
+
+TEST(DirectoryIdentity, AJobThatSupersedesARunKeepsTheManifestOfAConcurrentJob) {
+  EXPECT_EQ(count_lost_manifests(false), 0);
+}
+
+// No system call removes a file only if it is unchanged.
+TEST(KnownIssueDirectoryIdentity, AJobKeepsAManifestThatIsReplacedBetweenItsLastReadAndItsRemoval) {
+  const int lost_count = count_lost_manifests(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {

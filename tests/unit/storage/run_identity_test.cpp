@@ -38,6 +38,15 @@ TEST(RunIdentity, AddedEntriesAreComparedByTheirBytesAndOrder) {
   }
 }
 
+TEST(RunIdentity, AnAddedEntryOfRelease04ThatRepeatsANameIsCompared) {
+  Manifest stored = store_manifest(make_run({{"file", "first"}}));
+  stored.identity.front().second = "2";  // The added entry has overwritten it in the JSON object.
+  check_same_run(stored, make_run({{"file", "first"}}, {{"file", "2"}}), "output");
+  const Manifest other = make_run({{"file", "first"}}, {{"file", "3"}});
+  EXPECT_THAT([&] { check_same_run(stored, other, "output"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("its file is 2, not 3")));
+}
+
 // Release 0.4 has written it for the identity {{"file", "a"}, {"file", "b"}}.
 constexpr std::string_view kEarlierManifest = R"({
   "format": "rankscan-output",
