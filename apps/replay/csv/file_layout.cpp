@@ -157,12 +157,13 @@ void add_default_date(const Schema& schema, FileLayout& layout) {
 }
 
 // A currency in the name of a booked column counts as a sign beside each of its values does.
-void add_named_currencies(FileLayout& layout) {
+void add_named_currencies(const Schema& schema, FileLayout& layout) {
   for (const Role role : {Role::kPrice, Role::kFee}) {
     for (const std::size_t column : layout.binding.get_columns(role)) {
       const std::string name = layout.binding.columns[column].name;
-      if (const std::string_view currency = find_named_currency(name); !currency.empty()) {
-        add_constant_column(Role::kCurrency, name, std::string(currency), {}, layout);
+      const ColumnUnit* const unit = schema.find_column_unit(layout.binding.columns[column].declaration, false);
+      if (std::string currency = unit != nullptr ? unit->text : find_named_currency(name); !currency.empty()) {
+        add_constant_column(Role::kCurrency, name, std::move(currency), {}, layout);
       }
     }
   }
@@ -204,7 +205,7 @@ void bind_file_columns(const std::string& path, const Schema& schema, FileLayout
                 [&](const auto& entry) { return !layout.binding.is_column_read(entry.first); });
   add_default_date(schema, layout);
   add_default_multiplier(schema, layout);
-  add_named_currencies(layout);
+  add_named_currencies(schema, layout);
 }
 
 void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {
@@ -268,26 +269,33 @@ std::string describe_ambiguous_counts(const std::vector<Row>& rows, const Column
 }
 
 // Returns why the names are ambiguous, or an empty string.
-std::string apply_named_zones(FileLayout& layout) {
+std::string apply_named_zones(const Schema& schema, FileLayout& layout) {
   const ColumnBinding& binding = layout.binding;
   bool is_certain = false;
   for (const Role role : {Role::kTime, Role::kDate}) {
     if (binding.get_columns(role).empty()) continue;
-    const std::string& name = binding.columns[binding.get_column(role)].name;
-    NamedZone zone = find_named_zone(name);
+    const BoundColumn& column = binding.columns[binding.get_column(role)];
+    const std::string& name = column.name;
+    NamedZone zone = find_column_zone(column, schema);
     if (zone.text.empty() || (is_certain && !zone.is_certain)) continue;
     const std::optional<Zone> value = scan_zone(zone.text);
-    if (!value)
-      return fmt::format("the name of column {} has no valid zone; write it as in UTC+05:30", quote_value(name));
+    if (!value) {
+      return fmt::format(
+          R"(the name of column {} has no valid zone; write it as in UTC+05:30, or declare the column's "zone" in a --schema)",
+          quote_value(name));
+    }
     if (!zone.is_certain && !binding.get_columns(Role::kZone).empty()) {
       return fmt::format(
-          "the name of column {} may state a zone, and so does column {}; rename the first, or pass --ignore-column "
+          "the name of column {} may state a zone, and so does column {}; declare \"zone\": \"none\" for the first in "
+          "a --schema, or pass --ignore-column "
           "for the second",
           quote_value(name), quote_value(binding.columns[binding.get_column(Role::kZone)].name));
     }
     if (is_certain && value != scan_zone(layout.named_zone)) {
-      return fmt::format("the name of column {} states another zone than that of the time column; give both one zone",
-                         quote_value(name));
+      return fmt::format(
+          "the name of column {} states another zone than that of the time column; declare one \"zone\" for both in a "
+          "--schema",
+          quote_value(name));
     }
     if (zone.is_certain || layout.named_zone.empty()) layout.named_zone = std::move(zone.text);
     is_certain = zone.is_certain;
@@ -299,7 +307,7 @@ void apply_sample_rows(const std::vector<Row>& rows, const Schema& schema, FileL
   add_sample_values(rows, layout.binding);
   layout.numbers = detect_number_syntax(rows, layout, schema);
   layout.times = detect_time_syntax(rows, layout.binding, schema);
-  layout.time_error = apply_named_zones(layout);
+  layout.time_error = apply_named_zones(schema, layout);
   if (layout.time_error.empty()) layout.time_error = describe_ambiguous_counts(rows, layout.binding);
 }
 

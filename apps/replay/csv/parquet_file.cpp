@@ -76,11 +76,11 @@ void check_utc_time(const BoundColumn& column, const csv::FileLayout& layout) {
   const bool has_other_zone = layout.named_zone.empty() ? !layout.binding.get_columns(Role::kZone).empty()
                                                         : scan_zone(layout.named_zone) != Zone{0};
   if (has_other_zone) {
-    throw InputError(
-        fmt::format("the type of column {} says that its times are in UTC, but {} may state another zone; write the "
-                    "times without isAdjustedToUTC if that zone applies, or else {}",
-                    quote_value(column.name), layout.named_zone.empty() ? "the zone column" : "a column's name",
-                    layout.named_zone.empty() ? "pass --ignore-column for the zone column" : "rename the column"));
+    throw InputError(fmt::format(
+        "the type of column {} says that its times are in UTC, but {} may state another zone; write the "
+        "times without isAdjustedToUTC if that zone applies, or else {}",
+        quote_value(column.name), layout.named_zone.empty() ? "the zone column" : "a column's name",
+        layout.named_zone.empty() ? "pass --ignore-column for the zone column" : "declare its \"zone\" in a --schema"));
   }
 }
 

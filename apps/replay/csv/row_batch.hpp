@@ -54,17 +54,23 @@ struct Amendment {
   bool is_omitted = false;  // As in RowMeaning.
   HiddenAmendment hidden = HiddenAmendment::kNone;
   bool is_sale = false;  // Of the trade, if has_side.
-  // Of a cancellation without has_book, the parts that it states.
+  // Of a cancellation without has_book or a hidden amendment, the parts that it states.
   std::string account{};
   std::string symbol{};
   std::optional<StatedPayment> payment{};  // Of a cancellation. The signs of its amount and charges say nothing.
+  std::uint64_t scope_hash = 0;            // Of a hidden amendment with an undeclared key, for make_scoped_key().
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
                     self.original_time, self.has_fee, self.is_omitted, self.hidden, self.is_sale, self.account,
-                    self.symbol, self.payment);
+                    self.symbol, self.payment, self.scope_hash);
   }
 };
+
+// An undeclared key together with the book and the side of its row, as an element of RowBatch::omitted_keys.
+[[nodiscard]] inline std::string make_scoped_key(std::string_view key, std::uint64_t scope_hash) {
+  return std::string(key).append(1, '\0').append(reinterpret_cast<const char*>(&scope_hash), sizeof scope_hash);
+}
 
 // The amount of an event that pays for the whole position, which no single row can check.
 struct PositionPayment {
@@ -97,7 +103,8 @@ struct RowBatch {
 
   std::vector<TextColumn> kept_columns;  // As in Schema::get_kept_names(), each with one element for each row.
 
-  TextColumn omitted_keys;  // Those that omitted rows define, if their filter may also omit an amendment.
+  // Those that omitted rows define, if their filter may also omit an amendment. An undeclared one is also scoped.
+  TextColumn omitted_keys;
 
   // By ascending row.
   std::vector<Amendment> amendments;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "replay/hash.hpp"
+#include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/time_relation.hpp"
@@ -207,7 +209,7 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   RowMeaning meaning;
   codes_.read_meaning(fields_, meaning);
-  if (meaning.is_omitted && meaning.hidden != HiddenAmendment::kCancellation) add_omitted_key(meaning.action, batch);
+  if (meaning.is_omitted && !removes_trade(meaning.hidden)) add_omitted_key(meaning, batch);
   if (meaning.action == RowAction::kSkip) {
     return false;
   }
@@ -240,25 +242,61 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   return true;
 }
 
-// Only the key and the side of such a row are read, since its other values may be invalid.
+std::optional<bool> RowConverter::read_omitted_side(const RowMeaning& meaning) const {
+  const bool is_opposite = removes_trade(meaning.hidden) && schema_.has_opposite_cancellations;
+  if (meaning.side) return meaning.side->is_sale != is_opposite;
+  if (!schema_.has_signed_quantities && !binding_.get_columns(Role::kSide).empty()) return std::nullopt;
+  const Int128 quantity = parse_number(get_value(Role::kQuantity), kQuantityDecimals, '.').value;
+  return quantity == 0 ? std::nullopt : std::optional((quantity < 0) != is_opposite);
+}
+
+// Hashes the fields without validating them, because each omitted trade needs it.
+std::uint64_t RowConverter::hash_omitted_scope(bool is_sale) const {
+  std::uint64_t hash = is_sale ? 1 : 0;
+  for (const Role role : {Role::kAccount, Role::kSymbol}) {
+    for (const std::size_t column : binding_.get_columns(role)) {
+      std::string field(fields_[column]);
+      if (schema_.symbol_case == SymbolCase::kUpper) convert_name_to_upper(field);
+      if (!field.empty()) hash = hash_bytes(std::as_bytes(std::span(field)), hash);
+    }
+  }
+  return hash;
+}
+
+// The row has no time, and no key of its own. Only the key join reads it.
 bool RowConverter::append_hidden_amendment(const RowMeaning& meaning, ParseState& state, RowBatch& batch) {
   std::string key(references_.read_key(fields_, Role::kReference));
   if (key.empty()) key = references_.read_key(fields_, Role::kKey);
   if (key.empty()) return false;
-  const Int128 quantity = parse_number(get_value(Role::kQuantity), kQuantityDecimals, '.').value;
-  const bool is_opposite = meaning.hidden == HiddenAmendment::kCancellation && schema_.has_opposite_cancellations;
-  batch.amendments.push_back(
-      {.row = static_cast<std::uint32_t>(batch.get_row_count()),
-       .referenced_key = std::move(key),
-       .has_book = false,
-       .has_side = meaning.side ||
-                   (quantity != 0 && (schema_.has_signed_quantities || binding_.get_columns(Role::kSide).empty())),
-       .has_quantity = false,
-       .has_price = false,
-       .is_omitted = true,
-       .hidden = meaning.hidden,
-       .is_sale = (meaning.side ? meaning.side->is_sale : quantity < 0) != is_opposite});
-  append_row({}, RowAction::kCancel, "", {}, kNoSequenceNumber, state, batch);
+  const std::optional<bool> is_sale = read_omitted_side(meaning);
+  Amendment amendment{.row = static_cast<std::uint32_t>(batch.get_row_count()),
+                      .referenced_key = std::move(key),
+                      .has_book = false,
+                      .has_side = is_sale.has_value(),
+                      .has_quantity = false,
+                      .has_price = false,
+                      .is_omitted = true,
+                      .hidden = meaning.hidden,
+                      .is_sale = is_sale.value_or(false),
+                      .scope_hash = hash_omitted_scope(is_sale.value_or(false))};
+  Event event;
+  try {
+    if (books_.has_book(fields_, binding_)) {
+      amendment.account = books_.read_name_part(fields_, binding_, Role::kAccount);
+      amendment.symbol = books_.read_name_part(fields_, binding_, Role::kSymbol);
+    }
+    if (meaning.hidden == HiddenAmendment::kCorrection) {
+      ParseState unused_state{};  // An omitted row sets no convention of its file.
+      RowValues values;
+      ValueReader(fields_, layout_, schema_, unused_state, values).read_values({meaning.side, RowAction::kCorrect});
+      event = values.event;
+      amendment.has_quantity = amendment.has_price = true;
+    }
+  } catch (const InputError&) {
+    amendment.symbol.clear();  // An omitted row may have invalid values. It then matches no book and no correction.
+  }
+  batch.amendments.push_back(std::move(amendment));
+  append_row({.event = event}, RowAction::kCancel, "", {}, kNoSequenceNumber, state, batch);
   ++state.summary.skipped_row_count;
   ++state.summary.hidden_row_count;
   return true;
@@ -308,11 +346,14 @@ inline void RowConverter::append_row(const RowValues& values, RowAction action, 
 }
 
 // A correction defines a key if it has one of its own.
-void RowConverter::add_omitted_key(RowAction action, RowBatch& batch) try {
+void RowConverter::add_omitted_key(const RowMeaning& meaning, RowBatch& batch) try {
   const std::string_view key = keys_.read_key(fields_, Role::kKey);
-  const bool is_trade = action == RowAction::kSkip;
+  const bool is_trade = meaning.action == RowAction::kSkip;
   const std::string_view reference = is_trade ? "" : references_.read_key(fields_, Role::kReference);
-  if (is_trade || (!reference.empty() && reference != key)) batch.omitted_keys.push_back(key);
+  if (!is_trade && (reference.empty() || reference == key)) return;
+  batch.omitted_keys.push_back(key);
+  if (schema_.has_global_keys()) return;
+  batch.omitted_keys.push_back(make_scoped_key(key, hash_omitted_scope(read_omitted_side(meaning).value_or(false))));
 } catch (const InputError&) {
   return;  // An omitted row may have any values, and no valid reference names such a key.
 }
@@ -413,7 +454,7 @@ Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValue
   }
   if (const std::string_view text = get_value(Role::kOriginalTime); !text.empty()) {
     const BoundColumn& column = binding_.columns[binding_.get_column(Role::kOriginalTime)];
-    const NamedZone own_zone = find_named_zone(column.name);
+    const NamedZone own_zone = find_column_zone(column, schema_);
     const std::string_view row_zone = default_zone_.empty() ? get_value(Role::kZone) : default_zone_;
     const std::optional<EventTime> time =
         TimeParser({column.declaration.time_format, "", layout_.times.date_layouts})

@@ -36,7 +36,10 @@ class RowConverter {
   // Both return false if the row is skipped.
   [[nodiscard]] bool convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
-  void add_omitted_key(RowAction action, RowBatch& batch);
+  void add_omitted_key(const RowMeaning& meaning, RowBatch& batch);
+  // Whether the trade of an omitted row is a sale, or nullopt if the row does not state it.
+  [[nodiscard]] std::optional<bool> read_omitted_side(const RowMeaning& meaning) const;
+  [[nodiscard]] std::uint64_t hash_omitted_scope(bool is_sale) const;
   [[nodiscard]] std::string_view get_value(Role role) const;
   void read_time(EventTime& time);
   [[nodiscard]] EventTime read_other_time(const TimeFields& fields);

@@ -93,8 +93,12 @@ std::optional<Int128> ValueReader::read_money(std::size_t column) {
 void ValueReader::add_currency(const Currency& currency, std::size_t column) {
   const std::optional<Currency> merged = merge_currencies(values_.currency, currency);
   if (!merged) {
-    throw InputError(fmt::format("{} is not in {}, the currency of the row's other values; a book has one currency",
-                                 describe_field(column), values_.currency.get_text()));
+    const bool is_named = column + layout_.constant_column_count >= binding_.columns.size();
+    throw InputError(fmt::format(
+        "{} is not in {}, the currency of the row's other values; a book has one currency{}", describe_field(column),
+        values_.currency.get_text(),
+        is_named ? R"(. If the column's name means another one, declare its "currency", or "none", in a --schema)"
+                 : ""));
   }
   values_.currency = *merged;
 }

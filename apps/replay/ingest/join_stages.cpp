@@ -261,15 +261,29 @@ JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candida
   return result;
 }
 
-EarliestError check_omitted_corrections(ParsedInput& input, std::vector<OmittedCorrection> corrections) {
-  if (corrections.empty()) return {};
+EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary) {
+  std::vector<OmittedCorrection> corrections = std::exchange(summary.omitted_corrections, {});
+  std::vector<HiddenConflict> conflicts = std::exchange(summary.scoped_conflicts, {});
+  if (corrections.empty() && conflicts.empty()) return {};
   std::ranges::sort(corrections, {}, &OmittedCorrection::row_index);
+  std::ranges::sort(conflicts, {}, &HiddenConflict::row_index);
+  std::vector<std::string> scoped_keys;
+  scoped_keys.reserve(conflicts.size());  // key_indices refers to its elements.
   KeyIndices key_indices;
+  for (const HiddenConflict& conflict : conflicts) {
+    scoped_keys.push_back(make_scoped_key(conflict.referenced_key, conflict.scope_hash.value_or(0)));
+    key_indices.emplace(scoped_keys.back(), static_cast<std::uint32_t>(key_indices.size()));
+  }
   for (const OmittedCorrection& correction : corrections) {
     key_indices.emplace(correction.referenced_key, static_cast<std::uint32_t>(key_indices.size()));
   }
   const std::vector<bool> is_found = input.find_omitted_keys(key_indices);
   EarliestError error;
+  for (std::size_t index = 0; index < conflicts.size(); ++index) {
+    if (is_found[key_indices.at(scoped_keys[index])]) continue;
+    const HiddenConflict& conflict = conflicts[index];
+    error.report_error(conflict.row_index, [&] { return describe_conflict(input.get_layout(), conflict); });
+  }
   for (const OmittedCorrection& correction : corrections) {
     if (is_found[key_indices.at(correction.referenced_key)]) continue;
     error.report_error(correction.row_index, [&] {

@@ -26,8 +26,8 @@ struct JoinedRows {
 // Collective. Compares consecutive files that have rows without keys.
 [[nodiscard]] EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input);
 
-// Collective. Reports the first of `corrections` whose trade is in no omitted book either. That trade is of an earlier
-// night, and may be in a book that the filters select.
-[[nodiscard]] EarliestError check_omitted_corrections(ParsedInput& input, std::vector<OmittedCorrection> corrections);
+// Collective. Reports the first of the omitted corrections and scoped conflicts of `summary` whose trade is not among
+// the omitted rows. That trade is a kept one or of an earlier night, so the amendment may change a selected book.
+[[nodiscard]] EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary);
 
 }  // namespace rankscan::replay

@@ -41,7 +41,7 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
   joined_.summary.add_summary(events.join_summary);
   // After a read error, the rest of the input may have the trade.
   if (!parsed_.get_error().has_error()) {
-    error_.add_error(check_omitted_corrections(parsed_, std::move(joined_.summary.omitted_corrections)));
+    error_.add_error(check_omitted_amendments(parsed_, joined_.summary));
   }
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);

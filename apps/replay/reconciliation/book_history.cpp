@@ -86,8 +86,10 @@ std::string BookHistory::describe_conflict(BookConflict conflict, const RangeSta
                                            std::string_view last_time_location, const Schema& schema) const {
   const std::string book = describe_book(split_book_name(book_name));
   if (conflict == BookConflict::kCurrency) {
-    return fmt::format("{} is in {}, but earlier in {}; a book has one currency, so replay each currency separately",
-                       book, quote_value(later.currency.get_text()), quote_value(currency.get_text()));
+    return fmt::format(
+        "{} is in {}, but earlier in {}; a book has one currency, so replay each currency separately. "
+        "If a column's name gives the wrong one, declare that column's \"currency\" in a --schema",
+        book, quote_value(later.currency.get_text()), quote_value(currency.get_text()));
   }
   if (conflict == BookConflict::kReversal) {
     return fmt::format(
@@ -104,7 +106,9 @@ std::string BookHistory::describe_conflict(BookConflict conflict, const RangeSta
   if (compare_times(later.time, times.last) == TimeRelation::kUnknown) {
     return fmt::format(
         "the order of the time {} of {} and its previous one, {} ({}), is unknown; pass --date-order if the order of "
-        "day and month is open, or write both as in 2031-03-14T16:00:00Z{}",
+        "day and month is open, declare the \"zone\" of a time or date column whose name is misread or has no offset "
+        "in a "
+        "--schema, or write both as in 2031-03-14T16:00:00Z{}",
         format_time(later.time), book, format_time(times.last), last_time_location,
         schema.merges_by_time ? "" : ", or pass --row-order file if the rows are in order");
   }

@@ -10,63 +10,10 @@
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
-#include "replay/reconciliation/key_folding.hpp"
+#include "replay/schema/name_spelling.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-// "55.50" becomes "55.5", and "55.00" becomes "55".
-std::string remove_fraction_zeros(std::string text) {
-  for (std::size_t point = text.find_first_of(".,", 1); point != std::string::npos;
-       point = text.find_first_of(".,", point + 1)) {
-    const std::size_t end = std::min(text.find_first_not_of("0123456789", point + 1), text.size());
-    if (is_digit(text[point - 1]) && end > point + 1) {
-      const std::size_t last = text.find_last_not_of('0', end - 1);
-      const std::size_t begin = last == point ? point : last + 1;
-      text.erase(begin, end - begin);
-    }
-  }
-  return text;
-}
-
-// "1,001" and the formula ="1001", with which an export keeps a number as text, both become "1001".
-std::string remove_number_format(std::string_view text) {
-  if (text.size() > 3 && text.starts_with("=\"") && text.ends_with('"')) {
-    text = text.substr(2, text.size() - 3);
-  }
-  std::string result(text);
-  if (text.size() > 4 && text[text.size() - 4] == ',' &&
-      text.find_first_not_of("0123456789,") == std::string_view::npos) {
-    std::erase(result, ',');
-  }
-  return result;
-}
-
-// "A 2031-04-18T00:00:00.000 55" becomes "A 2031-04-18 55".
-std::string remove_midnights(std::string text) {
-  for (std::size_t index = 1; index < text.size(); ++index) {
-    if (is_digit(text[index - 1])) text.erase(index, count_midnight_bytes(std::string_view(text).substr(index)));
-  }
-  return text;
-}
-
-// Removes those that follow a semicolon.
-std::string remove_inner_apostrophes(std::string text) {
-  for (std::size_t index = text.find(";'"); index != std::string::npos; index = text.find(";'", index)) {
-    text.erase(index + 1, 1);
-  }
-  return text;
-}
-
-// Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
-// leading zeros, apostrophes and number signs, zeros at the end of a fraction, a date's midnight and a final period.
-// Apostrophes after a semicolon count as leading, because a spreadsheet may begin a cell there.
-std::string fold_spelling(std::string_view text) {
-  std::string spelling =
-      remove_inner_apostrophes(remove_fraction_zeros(fold_unicode(remove_midnights(remove_number_format(text)))));
-  spelling.erase(spelling.find_last_not_of('.') + 1);
-  return spelling.erase(0, spelling.find_first_not_of("0'#"));
-}
 
 bool is_placeholder(std::string_view word) {
   constexpr auto kPlaceholders =
@@ -128,8 +75,9 @@ std::uint32_t BookNumbering::find_or_add_book(const std::string& name, std::opti
                                  describe_book(parts), describe_book(split_book_name(names_.front()))));
   }
   const auto book = static_cast<std::uint32_t>(names_.size());
-  if (checks_spelling_) {
-    std::string spelling = fold_spelling(parts.account) + kAccountSeparator + fold_spelling(parts.symbol);
+  if (symbol_case_ != SymbolCase::kDistinct) {
+    std::string spelling =
+        fold_spelling(parts.account, symbol_case_) + kAccountSeparator + fold_spelling(parts.symbol, symbol_case_);
     const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
     if (similar_book < first_stored_book.value_or(book)) throw_similar_names(name, names_[similar_book]);
     check_legacy_name(name, first_stored_book);

@@ -16,7 +16,7 @@ namespace rankscan::replay {
 // Its methods throw InputError, without a file or a line.
 class BookNumbering {
  public:
-  explicit BookNumbering(SymbolCase symbol_case) : checks_spelling_(symbol_case != SymbolCase::kDistinct) {}
+  explicit BookNumbering(SymbolCase symbol_case) : symbol_case_(symbol_case) {}
 
   [[nodiscard]] std::uint32_t find_or_add_book(const std::string& name) { return find_or_add_book(name, std::nullopt); }
   // Returns the index of each of `names`. They may look alike, because an option has settled that when they were
@@ -34,7 +34,7 @@ class BookNumbering {
   std::uint32_t find_or_add_book(const std::string& name, std::optional<std::size_t> first_stored_book);
   void check_legacy_name(const std::string& joined_name, std::optional<std::size_t> first_stored_book);
 
-  bool checks_spelling_;
+  SymbolCase symbol_case_;
   std::vector<std::string> names_;
   TextIndex books_;
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;

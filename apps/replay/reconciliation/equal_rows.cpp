@@ -139,7 +139,7 @@ std::vector<ValueComparison> plan_value_comparisons(const InputLayout& layout) {
   TimeResolution resolution = TimeResolution::kExact;
   for (const LayoutFile* const file : files) {
     if (!file->key_names.empty()) key_columns.insert(file->key_names);
-    resolution = std::min(resolution, layout.blocks[file->first_block].summary.first_time_resolution);
+    resolution = std::min(resolution, layout.find_first_summary(*file)->first_time_resolution);
   }
   const bool has_keyless_row =
       std::ranges::any_of(layout.blocks, [](const LayoutBlock& block) { return block.summary.has_keyless_row; });

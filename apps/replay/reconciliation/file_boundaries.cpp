@@ -19,7 +19,7 @@ struct FilePair {
   bool has_sequence_numbers;  // Both have them, so they also distinguish two rows.
 };
 
-// Visits the rows of a file from one end.
+// Visits the rows of a file from one end, without the hidden amendments.
 class RowCursor {
  public:
   RowCursor(const FilePair& files, const LayoutFile& file, bool is_backward)
@@ -27,8 +27,10 @@ class RowCursor {
 
   // Returns false after the last row.
   bool advance_row() {
-    if (rows_.begin == rows_.end && !load_next_batch()) return false;
-    row_ = take_index(rows_);
+    do {
+      if (rows_.begin == rows_.end && !load_next_batch()) return false;
+      row_ = take_index(rows_);
+    } while (batch_->is_hidden(row_));
     return true;
   }
 
@@ -69,14 +71,19 @@ class RowCursor {
   std::size_t row_ = 0;
 };
 
-std::uint64_t count_rows(const LayoutFile& file) { return file.rows.end - file.rows.begin; }
+std::uint64_t count_rows(const InputLayout& layout, const LayoutFile& file) {
+  std::uint64_t row_count = 0;
+  for (const LayoutBlock& block : layout.get_blocks(file))
+    row_count += block.summary.row_count - block.summary.hidden_row_count;
+  return row_count;
+}
 
 // Slides a window with the length of `later` over `earlier`. One equal row is too little evidence.
 void check_containment(const FilePair& files, EarliestError& errors) {
   const LayoutFile& earlier = files.earlier;
   const LayoutFile& later = files.later;
-  const std::uint64_t row_count = count_rows(later);
-  if (row_count < 2 || row_count >= count_rows(earlier)) return;
+  const std::uint64_t row_count = count_rows(files.layout, later);
+  if (row_count < 2 || row_count >= count_rows(files.layout, earlier)) return;
   RowCursor part(files, later, false);
   RowCursor window_begin(files, earlier, false);
   RowCursor window_end(files, earlier, false);
@@ -191,8 +198,8 @@ std::vector<FileBoundary> list_keyless_boundaries(const InputLayout& layout) {
 void check_file_boundary(const InputLayout& layout, const FileBoundary& boundary, const BlockLoader& load_block,
                          EarliestError& errors) {
   const FilePair files{layout, *boundary.earlier, *boundary.later, load_block,
-                       layout.blocks[boundary.earlier->first_block].summary.begins_with_sequence_number &&
-                           layout.blocks[boundary.later->first_block].summary.begins_with_sequence_number};
+                       layout.find_first_summary(*boundary.earlier)->begins_with_sequence_number &&
+                           layout.find_first_summary(*boundary.later)->begins_with_sequence_number};
   check_boundary(files, errors);
   check_containment(files, errors);
   check_book_boundaries(files, errors);

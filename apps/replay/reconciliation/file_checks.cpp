@@ -40,7 +40,7 @@ void FileChecker::check_next_file(FileHistory history) {
   const LayoutFile& entry = layout_.files[file];
   if (entry.stored_history) history.row_times = entry.stored_history->row_times;
   histories_.push_back(history);
-  if (!entry.has_rows() && history.row_times.span.empty()) return;
+  if (layout_.find_first_summary(entry) == nullptr && history.row_times.span.empty()) return;
   const Schema& schema = layout_.schema;
   if (schema.row_order != RowOrder::kFile) {
     if (!entry.stored_history) check_direction(file);

@@ -440,7 +440,7 @@ FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& b
     result.selection.add_rows({row, end_row});
     row = static_cast<std::uint32_t>(end_row);
     if (row == batch.row_count) return result;
-    result.special_rows.push_back(row);
+    if (!rows.is_hidden(row)) result.special_rows.push_back(row);
     if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
     if (row != edited_row) continue;
     if (edits[0].kind != RowEdit::Kind::kRemove) {

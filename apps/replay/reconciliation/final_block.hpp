@@ -29,7 +29,7 @@ struct FinalRows {
   std::vector<std::uint32_t> event_rows;
   RowSelection selection;  // The same rows.
   std::vector<EditedEvent> edited_events;
-  std::vector<std::uint32_t> special_rows;  // The amendments and the rows with an edit.
+  std::vector<std::uint32_t> special_rows;  // The amendments that are not hidden, and the rows with an edit.
 };
 
 [[nodiscard]] FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& batch,

@@ -1,35 +1,75 @@
-// Finds an amendment that a filter omits, although it may be meant for a trade that the filter keeps. The omitted
-// trades are unknown, so only the kept rows with its key can show that it belongs to another one.
+// Finds the amendments that a filter omits, although they may be meant for a trade that the filter keeps.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
 
+#include "replay/reconciliation/input_layout.hpp"
 #include "replay/reconciliation/row.hpp"
 
 namespace rankscan::replay {
 
+struct HiddenConflict {
+  std::string referenced_key;
+  std::uint64_t row_index = 0;
+  SourceRow source;        // Of the amendment.
+  SourceRow trade_source;  // Of the kept trade or correction that it may name.
+  HiddenAmendment hidden = HiddenAmendment::kNone;
+  // Set if the amendment states another book than that trade. It is then no conflict if an omitted row defines the key
+  // in this scope.
+  std::optional<std::uint64_t> scope_hash;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.referenced_key, self.row_index, self.source, self.trade_source, self.hidden, self.scope_hash);
+  }
+};
+
+[[nodiscard]] std::string describe_conflict(const InputLayout& layout, const HiddenConflict& conflict);
+
 class HiddenAmendmentCheck {
  public:
-  explicit HiddenAmendmentCheck(bool has_global_keys) noexcept : has_global_keys_(has_global_keys) {}
+  explicit HiddenAmendmentCheck(const InputLayout& layout) noexcept
+      : layout_(layout), has_global_keys_(layout.schema.has_global_keys()) {}
 
   // Takes the rows that have one key, or refer to it, in their order.
-  void add_row(Row&& row, bool is_reference);
-  // After the last row: such an amendment, or null.
-  [[nodiscard]] const Row* find_conflict() const noexcept;
-  // The kept trade or correction that it may name.
-  [[nodiscard]] const Row& get_trade() const { return trade_.value(); }
+  void add_row(const Row& row, bool is_reference);
+  // After the last row.
+  [[nodiscard]] std::vector<HiddenConflict> list_conflicts() const;
 
  private:
+  // A book's name, and whether the trade is a sale. A declared key has a single scope.
+  using Scope = std::pair<std::string, bool>;
+  // The name of the book, the quantity, the price and the fee.
+  using Values = std::tuple<std::string, std::int64_t, std::int64_t, std::int64_t>;
+
+  struct KeptTrades {
+    SourceRow source;                 // Of the last one.
+    std::int64_t standing_count = 0;  // Of those that are not cancelled.
+    std::optional<HiddenConflict> removal;
+    // A feed may report a correction on several channels, so a hidden one may repeat a kept one.
+    std::set<Values> kept_corrections;
+    std::map<Values, HiddenConflict> hidden_corrections;
+    std::optional<Values> last_kept_correction;
+    std::optional<Values> last_hidden_correction;  // Unless a kept one follows it.
+  };
+
+  void add_kept_row(const Row& row, bool is_reference);
+  void add_hidden_row(const Row& row);
+  [[nodiscard]] Scope make_scope(const std::string& book_name, bool is_sale) const;
+
+  const InputLayout& layout_;
   bool has_global_keys_;
-  std::optional<Row> trade_;
-  bool has_purchase_ = false;
-  bool has_sale_ = false;
-  std::int64_t standing_count_ = 0;  // Of the kept trades that are not cancelled.
-  std::optional<Row> conflict_;
-  // A feed may report a correction on two channels. Each kept one then explains a hidden one.
-  std::optional<Row> repeated_correction_;
-  std::int64_t unexplained_count_ = 0;
+  std::map<Scope, KeptTrades> trades_;
+  std::array<std::optional<SourceRow>, 2> last_sources_;  // Of the kept purchases and sales.
+  // Those with a scope_hash, each with its side if it states one.
+  std::vector<std::pair<HiddenConflict, std::optional<bool>>> other_book_rows_;
 };
 
 }  // namespace rankscan::replay

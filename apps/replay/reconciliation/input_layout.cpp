@@ -12,10 +12,17 @@ std::vector<std::size_t> InputLayout::list_block_indices() const {
   return indices;
 }
 
+const BlockSummary* InputLayout::find_first_summary(const LayoutFile& file) const noexcept {
+  for (const LayoutBlock& block : get_blocks(file)) {
+    if (block.summary.has_kept_rows()) return &block.summary;
+  }
+  return nullptr;
+}
+
 std::vector<const LayoutFile*> InputLayout::list_nonempty_files() const {
   std::vector<const LayoutFile*> nonempty_files;
   for (const LayoutFile& file : files) {
-    if (file.has_rows()) nonempty_files.push_back(&file);
+    if (find_first_summary(file) != nullptr) nonempty_files.push_back(&file);
   }
   return nonempty_files;
 }

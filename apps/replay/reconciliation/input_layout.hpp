@@ -29,7 +29,6 @@ struct LayoutFile {
   bool may_name_owners = false;  // As in FileDescription.
   bool is_complete = false;      // All its rows have been read.
 
-  [[nodiscard]] bool has_rows() const noexcept { return first_block != end_block; }
   // Whether it is a stored input that may lack the keys of some of its rows.
   [[nodiscard]] bool is_opaque() const noexcept { return stored_history && !stored_history->reveals_repetitions; }
 };
@@ -54,6 +53,8 @@ struct InputLayout {
     return std::span(blocks).subspan(file.first_block, file.end_block - file.first_block);
   }
   [[nodiscard]] std::vector<std::size_t> list_block_indices() const;
+  // That of the first block of `file` with a row that no filter omits, or nullptr if the file has no such row.
+  [[nodiscard]] const BlockSummary* find_first_summary(const LayoutFile& file) const noexcept;
   [[nodiscard]] std::vector<const LayoutFile*> list_nonempty_files() const;
   // For messages: "day.csv: line 7".
   [[nodiscard]] std::string describe_row(const SourceRow& source) const {

@@ -7,6 +7,7 @@
 
 #include "replay/input/text.hpp"
 #include "replay/schema/key_reader.hpp"
+#include "replay/schema/name_spelling.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -63,12 +64,6 @@ bool is_folding_affine(const TextPattern& pattern) {
 }
 
 }  // namespace
-
-std::size_t count_midnight_bytes(std::string_view text) noexcept {
-  if (!text.starts_with("T00:00") && !text.starts_with(" 00:00")) return 0;
-  const std::size_t end = std::min(text.find_first_not_of("0:.+Z", 1), text.size());
-  return end == text.size() || text[end] == ' ' ? end : 0;
-}
 
 std::string_view take_key_part(std::string_view& key) noexcept {
   const std::string_view part = key.substr(0, key.find(kKeySeparator));

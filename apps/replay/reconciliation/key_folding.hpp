@@ -14,9 +14,6 @@
 
 namespace rankscan::replay {
 
-// The length of the time 00:00 that begins `text` and ends a word, as a data frame appends it to a date, or 0.
-[[nodiscard]] std::size_t count_midnight_bytes(std::string_view text) noexcept;
-
 // Removes the first part from `key`, and returns it.
 std::string_view take_key_part(std::string_view& key) noexcept;
 // Of the parts of a key that precede its scope.

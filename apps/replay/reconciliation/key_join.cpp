@@ -12,7 +12,6 @@
 #include "replay/hash.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
-#include "replay/reconciliation/hidden_amendments.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
@@ -211,23 +210,21 @@ class KeyJoin {
   }
 
   void check_hidden_amendments(ExternalSorter<KeyUse>& uses, const std::string& key) {
-    HiddenAmendmentCheck check(has_global_keys_);
+    HiddenAmendmentCheck check(layout_);
     while (uses.peek_record() != nullptr && uses.peek_record()->scope == kFilterScope &&
            uses.peek_record()->get_key() == key) {
-      KeyUse use = uses.take_record();
+      const KeyUse use = uses.take_record();
       if (use.row.amendment.hidden == HiddenAmendment::kBookCorrection) {
         summary_.omitted_corrections.push_back({key, use.row.index, use.row.source});
       }
-      check.add_row(std::move(use.row), use.is_reference);
+      check.add_row(use.row, use.is_reference);
     }
-    if (const Row* const row = check.find_conflict()) {
-      refuse_row(*row, key, &check.get_trade(),
-                 "a filter omits this {0}, but keeps a trade with its key {key} ({earlier}); change the filter so that "
-                 "it treats both rows alike. {1}",
-                 row->amendment.hidden == HiddenAmendment::kCancellation ? "cancellation" : "correction",
-                 has_global_keys_ ? "If they are different trades, declare the filtered column as a key-scope too"
-                                  : "If a correction moves the trade, declare the key; if they are different trades, "
-                                    "also declare the filtered column as a key-scope (see `rankscan schema`)");
+    for (HiddenConflict& conflict : check.list_conflicts()) {
+      if (conflict.scope_hash) {
+        summary_.scoped_conflicts.push_back(std::move(conflict));
+      } else {
+        summary_.error.report_error(conflict.row_index, [&] { return describe_conflict(layout_, conflict); });
+      }
     }
   }
 
@@ -507,6 +504,7 @@ void JoinSummary::add_summary(const JoinSummary& other) {
   error.add_error(other.error);
   omitted_corrections.insert(omitted_corrections.end(), other.omitted_corrections.begin(),
                              other.omitted_corrections.end());
+  scoped_conflicts.insert(scoped_conflicts.end(), other.scoped_conflicts.begin(), other.scoped_conflicts.end());
 }
 
 void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use) {

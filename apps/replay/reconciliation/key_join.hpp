@@ -18,6 +18,7 @@
 
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/external_sorter.hpp"
+#include "replay/reconciliation/hidden_amendments.hpp"
 #include "replay/reconciliation/input_layout.hpp"
 
 namespace rankscan::replay {
@@ -102,10 +103,12 @@ struct JoinSummary {
   bool has_unresolved_link = false;  // The links need another round.
   EarliestError error;
   std::vector<OmittedCorrection> omitted_corrections;
+  std::vector<HiddenConflict> scoped_conflicts;  // Each has a scope_hash.
 
   void add_summary(const JoinSummary& other);
   static auto get_fields(auto& self) {
-    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error, self.omitted_corrections);
+    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error, self.omitted_corrections,
+                    self.scoped_conflicts);
   }
 };
 

@@ -161,6 +161,10 @@ class PackedBatch {
   // Both return nullptr if the row has none.
   [[nodiscard]] const Amendment* find_amendment(std::size_t row) const noexcept;
   [[nodiscard]] const StatedPayment* find_payment(std::size_t row) const noexcept;
+  // Whether a filter omits the row, an amendment that only the key join may read.
+  [[nodiscard]] bool is_hidden(std::size_t row) const noexcept {
+    return get_action(row) != RowAction::kBook && find_amendment(row)->hidden != HiddenAmendment::kNone;
+  }
 
   // Each replaces values of its result by those of `rows`. That is much faster than a call for each row. Patterns refer
   // to this batch.

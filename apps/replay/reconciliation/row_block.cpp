@@ -55,8 +55,14 @@ void BlockBuilder::renumber_books(RowBatch& batch) {
 }
 
 void BlockBuilder::summarize_batch(const RowBatch& batch) {
-  if (summary_.row_count == 0 || is_reversed_) {
-    const std::size_t row = is_reversed_ ? batch.get_row_count() - 1 : 0;
+  std::vector<std::uint32_t> hidden_rows;
+  for (const Amendment& amendment : batch.amendments) {
+    if (amendment.hidden != HiddenAmendment::kNone) hidden_rows.push_back(amendment.row);
+  }
+  const bool has_kept_rows = hidden_rows.size() < batch.get_row_count();
+  if (has_kept_rows && (!summary_.has_kept_rows() || is_reversed_)) {
+    std::size_t row = is_reversed_ ? batch.get_row_count() - 1 : 0;
+    while (std::ranges::binary_search(hidden_rows, row)) is_reversed_ ? --row : ++row;
     const EventTime time = batch.times.empty() ? EventTime() : batch.times[row];
     summary_.first_time_resolution = !time.has_value() ? TimeResolution::kNone
                                      : time.is_date()  ? TimeResolution::kDay
@@ -65,6 +71,7 @@ void BlockBuilder::summarize_batch(const RowBatch& batch) {
         !batch.sequence_numbers.empty() && batch.sequence_numbers[row] != kNoSequenceNumber;
   }
   summary_.row_count += static_cast<std::uint32_t>(batch.get_row_count());
+  summary_.hidden_row_count += static_cast<std::uint32_t>(hidden_rows.size());
   summary_.amendment_count += static_cast<std::uint32_t>(batch.amendments.size());
   for (const Amendment& amendment : batch.amendments) {
     const std::string_view key = batch.keys.empty() ? "" : batch.keys[amendment.row];
@@ -74,8 +81,10 @@ void BlockBuilder::summarize_batch(const RowBatch& batch) {
         (action == RowAction::kCorrect && !key.empty() && key != amendment.referenced_key);
   }
   const std::vector<std::uint32_t>& key_ends = batch.keys.get_end_offsets();
-  summary_.has_keyless_row = summary_.has_keyless_row || key_ends.empty() || key_ends[0] == 0 ||
-                             std::ranges::adjacent_find(key_ends) != key_ends.end();
+  std::size_t keyless_row_count = key_ends.empty() ? batch.get_row_count() : key_ends[0] == 0 ? 1 : 0;
+  for (std::size_t row = 1; row < key_ends.size(); ++row)
+    keyless_row_count += key_ends[row] == key_ends[row - 1] ? 1 : 0;
+  summary_.has_keyless_row |= keyless_row_count > hidden_rows.size();
   summary_.has_other_event = summary_.has_other_event || std::ranges::any_of(batch.events, [](const Event& event) {
                                return event.kind != EventKind::kTrade;
                              });

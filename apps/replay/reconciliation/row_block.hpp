@@ -33,6 +33,7 @@ struct BlockSummary {
   BlockExtent index;  // It ends the block, and has the checksums of the batches.
   std::uint32_t row_count = 0;
   std::uint32_t amendment_count = 0;
+  std::uint32_t hidden_row_count = 0;  // Both counts include the hidden amendments, and no flag below does.
   std::uint32_t book_count = 0;
   bool has_keyless_row = false;
   bool has_other_event = false;  // One that is no trade.
@@ -43,11 +44,12 @@ struct BlockSummary {
   TimeResolution first_time_resolution = TimeResolution::kNone;
   BlockKeys keys{};
 
+  [[nodiscard]] bool has_kept_rows() const noexcept { return row_count > hidden_row_count; }
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return index.offset + index.byte_count; }
   static auto get_fields(auto& self) {
-    return std::tie(self.index, self.row_count, self.amendment_count, self.book_count, self.has_keyless_row,
-                    self.has_other_event, self.has_indirect_amendment, self.begins_with_sequence_number,
-                    self.first_time_resolution, self.keys);
+    return std::tie(self.index, self.row_count, self.amendment_count, self.hidden_row_count, self.book_count,
+                    self.has_keyless_row, self.has_other_event, self.has_indirect_amendment,
+                    self.begins_with_sequence_number, self.first_time_resolution, self.keys);
   }
 };
 

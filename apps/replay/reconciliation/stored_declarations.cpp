@@ -37,6 +37,11 @@ std::vector<Declaration> list_declarations(const Schema& schema) {
     declarations.push_back(
         {fmt::format("this declaration of column {}", quote_value(name)), hash_bytes(encode_fields(column))});
   }
+  for (ColumnUnit unit : schema.column_units) {
+    const std::string name = std::exchange(unit.column, normalize_name(unit.column));
+    declarations.push_back({fmt::format("the {} of column {}", unit.is_zone ? "zone" : "currency", quote_value(name)),
+                            hash_bytes(encode_fields(unit))});
+  }
   for (const auto& [is_set, name] : {std::pair{schema.has_signed_quantities, "--signed-quantities"},
                                      {schema.has_opposite_cancellations, "opposite_cancellations"},
                                      {schema.reinstates_cancelled_trades, "reinstate_cancelled"}}) {

@@ -105,7 +105,7 @@ void check_comparable_times(const InputLayout& layout, std::span<const TimeSampl
     }
     throw InputError(fmt::format(
         "{}: --merge-by time cannot order the time {} and times such as {} ({}); write all of them as in "
-        "2031-03-14T16:00:00Z",
+        "2031-03-14T16:00:00Z, or declare the \"zone\" of each time column in a --schema",
         location, format_time(refused->time), format_time(first->time), layout.describe_row(first->source)));
   }
 }

@@ -201,13 +201,14 @@ bool CodeReader::may_omit_amendment(const BoundColumn& column) const {
 
 RowMeaning CodeReader::describe_omitted_row(const RowMeaning& meaning, bool is_book_omitted) const {
   if (meaning.action == RowAction::kBook || meaning.action == RowAction::kSkip) {
-    return {.action = RowAction::kSkip, .is_omitted = meaning.action == RowAction::kBook};
+    return {.side = meaning.side, .action = RowAction::kSkip, .is_omitted = meaning.action == RowAction::kBook};
   }
   // Only a declared key lets a correction move its trade into another book.
-  const HiddenAmendment hidden = meaning.action != RowAction::kCorrect ? HiddenAmendment::kCancellation
-                                 : !is_book_omitted                    ? HiddenAmendment::kCorrection
-                                 : schema_.has_global_keys()           ? HiddenAmendment::kNone
-                                                                       : HiddenAmendment::kBookCorrection;
+  const HiddenAmendment hidden = meaning.action == RowAction::kCancel    ? HiddenAmendment::kCancellation
+                                 : meaning.action == RowAction::kReverse ? HiddenAmendment::kReversal
+                                 : !is_book_omitted                      ? HiddenAmendment::kCorrection
+                                 : schema_.has_global_keys()             ? HiddenAmendment::kNone
+                                                                         : HiddenAmendment::kBookCorrection;
   return {meaning.side, RowAction::kCancel, true, hidden};
 }
 

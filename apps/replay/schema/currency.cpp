@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "replay/input/text.hpp"
+#include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -43,9 +45,27 @@ constexpr auto kUnitCodes = std::to_array<std::pair<std::string_view, std::strin
                                                                                           {"KWf", "KWF"},
                                                                                           {"USDt", "USDT"}});
 
+// Names of minor units, each with its code. Many currencies have cents.
+constexpr auto kUnitNames = std::to_array<std::pair<std::string_view, std::string_view>>({{"PENCE", "GBX"},
+                                                                                          {"PENNY", "GBX"},
+                                                                                          {"PENNIES", "GBX"},
+                                                                                          {"(P)", "GBX"},
+                                                                                          {"AGOROT", "ILA"},
+                                                                                          {"FILS", "FILS"},
+                                                                                          {"CENT", "CENTS"},
+                                                                                          {"CENTS", "CENTS"},
+                                                                                          {"CENTAVOS", "CENTS"},
+                                                                                          {"CENTIMES", "CENTS"},
+                                                                                          {"CT", "CENTS"},
+                                                                                          {"CTS", "CENTS"},
+                                                                                          {"(C)", "CENTS"},
+                                                                                          {"¢", "CENTS"}});
+
+bool is_lower_case(char byte) { return to_upper(byte) != byte; }
+bool is_upper_case(char byte) { return is_letter(byte) && !is_lower_case(byte); }
+
 // Market data marks a price in cents by one lower-case letter at the end of the code, as in "USd" or "ZARc".
 bool is_minor_unit(std::string_view code) {
-  const auto is_upper_case = [](char character) { return character >= 'A' && character <= 'Z'; };
   return code.size() >= 3 && is_letter(code.back()) && !is_upper_case(code.back()) &&
          std::all_of(code.begin(), code.end() - 1, is_upper_case);
 }
@@ -73,6 +93,36 @@ bool remove_affix(std::string_view& text, std::string_view affix) {
   return true;
 }
 
+// Divides at ASCII punctuation, and where the case changes as in "priceGBp" and "USDPrice". A single letter keeps its
+// brackets.
+std::vector<std::string_view> split_name(std::string_view name) {
+  const auto is_word_byte = [](char byte) { return is_letter(byte) || byte == '$' || !is_ascii({&byte, 1}); };
+  std::vector<std::string_view> words;
+  for (std::size_t begin = 0, end = 1; begin < name.size(); begin = end++) {
+    if (!is_word_byte(name[begin])) continue;
+    const auto begins_word = [&](std::size_t index) {
+      const bool follows_code = index - begin >= 3 && index + 2 < name.size() && is_lower_case(name[index + 1]) &&
+                                is_lower_case(name[index + 2]);
+      return (is_upper_case(name[index]) && (is_lower_case(name[index - 1]) || follows_code));
+    };
+    while (end < name.size() && is_word_byte(name[end]) && !begins_word(end)) ++end;
+    const bool keeps_brackets = end - begin == 1 && is_letter(name[begin]) && begin > 0 && name[begin - 1] == '(';
+    words.push_back(keeps_brackets ? name.substr(begin - 1, 3) : name.substr(begin, end - begin));
+  }
+  return words;
+}
+
+bool is_currency_word(std::string_view word) {
+  if (std::ranges::count(kSigns, word, &std::pair<std::string_view, std::string_view>::first) > 0) return true;
+  // "Try" and "Ron" are words.
+  const bool is_capitalized = word.size() >= 3 && is_upper_case(word[0]) && is_lower_case(word[1]);
+  const std::string_view code = word.size() == 4 && is_minor_unit(word) ? word.substr(0, 3) : word;
+  const auto is_code = [&](std::string_view other) { return equals_ignoring_case(code, other); };
+  if (is_capitalized && contains_word("TRY RON COP RUB CAD SAR ARS ZAC ILA", normalize_name(word))) return false;
+  return std::ranges::any_of(kCommonCodes, is_code) ||
+         std::ranges::any_of(kUnitCodes, is_code, &std::pair<std::string_view, std::string_view>::second);
+}
+
 }  // namespace
 
 std::string_view Currency::get_text() const noexcept { return {bytes.begin(), std::ranges::find(bytes, '\0')}; }
@@ -90,23 +140,24 @@ std::optional<Currency> parse_currency(std::string_view text) {
   return make_currency(text);
 }
 
-std::string_view find_named_currency(std::string_view column_name) {
+std::string find_named_currency(std::string_view column_name) {
+  const std::string name = replace_wide_marks(column_name);
   std::string_view currency;
-  for (std::string_view rest = column_name; !rest.empty();) {
-    const std::string_view word = rest.substr(0, rest.find_first_of(" _-/,()[]"));
-    rest.remove_prefix(std::min(word.size() + 1, rest.size()));
-    const auto is_word = [&](std::string_view code) { return equals_ignoring_case(word, code); };
-    // "Try" and "Ron" are words.
-    const bool is_capitalized = word.size() >= 3 && word[0] == to_upper(word[0]) && word[1] != to_upper(word[1]);
-    const bool is_currency =
-        std::ranges::count(kSigns, word, &std::pair<std::string_view, std::string_view>::first) > 0 ||
-        std::ranges::count(kUnitCodes, word, &std::pair<std::string_view, std::string_view>::first) > 0 ||
-        (!is_capitalized && std::ranges::any_of(kCommonCodes, is_word));
-    if (!is_currency) continue;
+  std::string_view unit_code;
+  std::string_view previous_word;
+  for (const std::string_view word : split_name(name)) {
+    const bool follows_per = equals_ignoring_case(std::exchange(previous_word, word), "per");  // As in "per cent".
+    for (const auto& [unit_name, code] : kUnitNames) {
+      if (!follows_per && equals_ignoring_case(word, unit_name)) unit_code = code;
+    }
+    if (!is_currency_word(word)) continue;
     if (!currency.empty()) return "";  // As in "Rate EUR/USD".
     currency = word;
   }
-  return currency;
+  if (unit_code.empty()) return std::string(currency);
+  // "USD cents" is "USDc".
+  const bool is_code = currency.size() == 3 && std::ranges::all_of(currency, is_letter);
+  return unit_code == "CENTS" && is_code ? normalize_name(currency) + 'c' : std::string(unit_code);
 }
 
 bool is_common_minor_unit(std::string_view text) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace rankscan::replay {
@@ -25,7 +26,8 @@ struct Currency {
 [[nodiscard]] std::optional<Currency> parse_currency(std::string_view text);
 
 // The currency sign or common code in the name of a column, as in "Price (GBp)" or "fee_usd", or an empty text.
-[[nodiscard]] std::string_view find_named_currency(std::string_view column_name);
+// "Price (cents)" has the code CENTS, which equals no other currency.
+[[nodiscard]] std::string find_named_currency(std::string_view column_name);
 
 // Whether `text` is a common code whose last letter is in lower case, as "GBp" is.
 [[nodiscard]] bool is_common_minor_unit(std::string_view text);

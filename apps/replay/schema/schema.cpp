@@ -22,7 +22,7 @@ constexpr std::array kKeyRoles{Role::kKey, Role::kReference, Role::kKeyScope};
 constexpr std::array kSingleRoles{Role::kQuantity, Role::kPrice,    Role::kMultiplier, Role::kAmount,      Role::kDate,
                                   Role::kTime,     Role::kSequence, Role::kZone,       Role::kOriginalTime};
 
-void check_column(const ColumnDeclaration& column) {
+void check_column(const ColumnDeclaration& column, const Schema& schema) {
   const auto require = [&](bool condition, std::string_view message) {
     if (!condition) {
       throw InputError(fmt::format("column {} {}", quote_value(column.name), message));
@@ -45,6 +45,11 @@ void check_column(const ColumnDeclaration& column) {
   require(
       column.sign == SignConvention::kUnsigned || column.roles.intersects({Role::kAmount, Role::kFee, Role::kCharge}),
       "has a sign, but is no amount, fee or charge");
+  require(schema.find_column_unit(column, true) == nullptr ||
+              column.roles.intersects({Role::kDate, Role::kTime, Role::kOriginalTime}),
+          "has a zone, but neither the role date nor time");
+  require(schema.find_column_unit(column, false) == nullptr || column.roles.intersects({Role::kPrice, Role::kFee}),
+          "has a currency, but is no price or fee");
   require(!column.default_value || has_role(Role::kMultiplier), "has a default, but is no multiplier");
   require(column.tolerance == kHalfCent || has_role(Role::kAmount), "has a tolerance, but is no amount");
 }
@@ -53,6 +58,12 @@ void check_column(const ColumnDeclaration& column) {
 
 bool Schema::declares_role(Role role) const noexcept {
   return std::ranges::any_of(columns, [&](const ColumnDeclaration& column) { return column.roles.contains(role); });
+}
+
+const ColumnUnit* Schema::find_column_unit(const ColumnDeclaration& column, bool is_zone) const noexcept {
+  const auto unit = std::ranges::find_if(
+      column_units, [&](const ColumnUnit& other) { return other.column == column.name && other.is_zone == is_zone; });
+  return unit == column_units.end() ? nullptr : &*unit;
 }
 
 std::vector<std::string> Schema::get_kept_names() const {
@@ -77,7 +88,7 @@ ColumnDeclaration& Schema::declare_column(std::string_view name, Role role) {
 }
 
 void check_schema(const Schema& schema) {
-  std::ranges::for_each(schema.columns, check_column);
+  for (const ColumnDeclaration& column : schema.columns) check_column(column, schema);
   for (const Role role : kSingleRoles) {
     const auto is_required = [&](const ColumnDeclaration& column) {
       return column.roles.contains(role) && !column.is_optional;

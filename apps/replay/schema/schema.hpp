@@ -73,10 +73,15 @@ enum class RowAction : std::uint8_t {
 // An amendment that a filter omits changes no trade, so it must not name one that the filter keeps.
 enum class HiddenAmendment : std::uint8_t {
   kNone,
-  kCancellation,    // Or a reversal.
+  kCancellation,
+  kReversal,
   kCorrection,      // A column other than those of the book omits it.
   kBookCorrection,  // Its book is omitted, and its key is not declared.
 };
+
+[[nodiscard]] constexpr bool removes_trade(HiddenAmendment hidden) noexcept {
+  return hidden == HiddenAmendment::kCancellation || hidden == HiddenAmendment::kReversal;
+}
 
 struct SideMeaning {
   EventKind kind = EventKind::kTrade;
@@ -166,6 +171,15 @@ struct Trailer {
   static auto get_fields(auto& self) { return std::tie(self.first_field, self.row_count_field); }
 };
 
+// The zone of a time column, or the currency of a price or fee column. It replaces the one in the column's name.
+struct ColumnUnit {
+  std::string column;  // As ColumnDeclaration::name.
+  bool is_zone = false;
+  std::string text;  // Empty if the name states none.
+
+  static auto get_fields(auto& self) { return std::tie(self.column, self.is_zone, self.text); }
+};
+
 inline constexpr const char* kIsoDateFormat = "%Y-%m-%d";
 
 struct Schema {
@@ -196,7 +210,9 @@ struct Schema {
   std::vector<std::string> null_markers;      // In addition to the documented ones.
   std::optional<Trailer> trailer;
 
-  // It lists every member, because it identifies a conversion.
+  std::vector<ColumnUnit> column_units;
+
+  // Stored runs have the hash of these bytes, so TradeInput encodes `column_units`, the only other member, itself.
   static auto get_fields(auto& self) {
     return std::tie(self.columns, self.side_codes, self.filters, self.symbol, self.date, self.multiplier,
                     self.has_signed_quantities, self.has_opposite_cancellations, self.reinstates_cancelled_trades,
@@ -209,6 +225,8 @@ struct Schema {
   // A declared key identifies a trade in the whole input. A key that is known only by its documented name identifies
   // it together with its book and the sign of its quantity, because both sides of a trade may have one identifier.
   [[nodiscard]] bool has_global_keys() const noexcept { return declares_role(Role::kKey); }
+  // Returns nullptr if `column` has no such declaration.
+  [[nodiscard]] const ColumnUnit* find_column_unit(const ColumnDeclaration& column, bool is_zone) const noexcept;
   // The names of RowBatch::kept_columns.
   [[nodiscard]] std::vector<std::string> get_kept_names() const;
   // Adds `role` to the column `name`, which is declared first if necessary.

@@ -12,6 +12,8 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/input_stream.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/currency.hpp"
+#include "replay/schema/time_scanner.hpp"
 #include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay {
@@ -165,7 +167,15 @@ Code read_code(std::string_view text, const Json& value) {
   return code;
 }
 
-ColumnDeclaration read_column(std::string_view name, const Json& definition) {
+ColumnUnit read_unit(const std::string& column_name, bool is_zone, const Json& value) {
+  const std::string text(trim_field(read_text(value)));
+  if (equals_ignoring_case(text, "none")) return {column_name, is_zone, ""};
+  require(!text.empty() && (is_zone ? scan_zone(text).has_value() : parse_currency(text).has_value()),
+          is_zone ? R"("none" or a zone such as "+08:00")" : R"("none" or a currency such as "GBX")", value);
+  return {column_name, is_zone, text};
+}
+
+ColumnDeclaration read_column(std::string_view name, const Json& definition, std::vector<ColumnUnit>& units) {
   ColumnDeclaration column{std::string(trim_field(name))};
   std::optional<bool> is_optional;
   const auto add_code = [&](const std::string& text, const Json& value) {
@@ -178,6 +188,8 @@ ColumnDeclaration read_column(std::string_view name, const Json& definition) {
        {"separator", [&](const Json& value) { column.code_separator = read_character(value); }},
        {"values", [&](const Json& value) { column.allowed_values = read_texts(value); }},
        {"format", [&](const Json& value) { column.time_format = read_text(value); }},
+       {"zone", [&](const Json& value) { units.push_back(read_unit(column.name, true, value)); }},
+       {"currency", [&](const Json& value) { units.push_back(read_unit(column.name, false, value)); }},
        {"tolerance", [&](const Json& value) { column.tolerance = Int128{read_decimal(value)} * kQuantityScale; }},
        {"default", [&](const Json& value) { column.default_value = read_decimal(value); }},
        {"optional", [&](const Json& value) { is_optional = read_flag(value); }},
@@ -208,7 +220,7 @@ Schema parse_schema(std::string_view text) {
   }
   Schema schema;
   const auto add_column = [&](const std::string& name, const Json& value) {
-    schema.columns.push_back(read_column(name, value));
+    schema.columns.push_back(read_column(name, value, schema.column_units));
   };
   read_members(
       parse_json(text),

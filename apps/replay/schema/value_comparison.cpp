@@ -7,6 +7,7 @@
 
 #include "replay/input/text.hpp"
 #include "replay/schema/currency.hpp"
+#include "replay/schema/name_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
 #include "replay/schema/time_text.hpp"
 #include "replay/schema/vocabulary.hpp"
@@ -142,6 +143,14 @@ bool has_similar_letters(std::string_view field, std::string_view value) {
   return fold_similar_letters(left) == fold_similar_letters(right);
 }
 
+bool may_be_same_name(std::string_view field, std::string_view value, const BoundColumn& column, const Schema& schema) {
+  if (!column.declaration.roles.intersects({Role::kSymbol, Role::kAccount}) ||
+      schema.symbol_case == SymbolCase::kDistinct || field.empty() || !is_valid_utf8(field) || !is_valid_utf8(value)) {
+    return false;
+  }
+  return fold_spelling(field, schema.symbol_case) == fold_spelling(value, schema.symbol_case);
+}
+
 // The two differ at most in their case and composition.
 ValueRelation compare_letter_case(std::string_view field, std::string_view value, const BoundColumn& column,
                                   const Schema& schema) {
@@ -189,7 +198,8 @@ ValueRelation compare_field(std::string_view field, std::string_view value, cons
   if (const std::optional<ValueRelation> relation = compare_values(field, value, column, schema)) return *relation;
   value = trim_field(value);
   const bool is_similar = has_similar_letters(field, value) || may_be_same_number(field, value) ||
-                          may_be_same_date(field, value, column, schema);
+                          may_be_same_date(field, value, column, schema) ||
+                          may_be_same_name(field, value, column, schema);
   return is_similar ? ValueRelation::kSimilar : ValueRelation::kDifferent;
 }
 

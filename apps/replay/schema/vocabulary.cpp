@@ -184,4 +184,19 @@ bool is_documented_null(std::string_view value, bool is_name) {
           std::ranges::any_of(kNullWords, [&](std::string_view word) { return equals_ignoring_case(value, word); }));
 }
 
+std::string replace_wide_marks(std::string_view name) {
+  std::string text(name);
+  for (const auto& [mark, replacement] : {std::pair<std::string_view, std::string_view>("（", "("),
+                                          {"）", ")"},
+                                          {"【", "["},
+                                          {"】", "]"},
+                                          {"＋", "+"},
+                                          {"－", "-"},
+                                          {kNoBreakSpace, " "}}) {
+    for (std::size_t offset = 0; (offset = text.find(mark, offset)) != std::string::npos;)
+      text.replace(offset, mark.size(), replacement);
+  }
+  return text;
+}
+
 }  // namespace rankscan::replay

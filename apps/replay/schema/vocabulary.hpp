@@ -65,4 +65,7 @@ inline constexpr std::size_t kMaxNullMarkerBytes = 6;  // Of a documented one.
   return is_null_value(value, declared_markers, true);
 }
 
+// Replaces the full-width brackets and signs and the no-break spaces of a column's name by those of ASCII.
+[[nodiscard]] std::string replace_wide_marks(std::string_view name);
+
 }  // namespace rankscan::replay

@@ -21,18 +21,27 @@ constexpr std::string_view kZoneNames =
     "WITA MYT PHT AWST ACST ACDT AET NZT SAST CAT EAT WAT EASTERN CENTRAL MOUNTAIN PACIFIC NY NYC NEWYORK CHICAGO "
     "TORONTO SAOPAULO LDN LONDON UK DUBLIN PARIS AMSTERDAM FRANKFURT BERLIN ZURICH MADRID MILAN STOCKHOLM MOSCOW "
     "ISTANBUL DUBAI JOHANNESBURG MUMBAI INDIA SINGAPORE HK HONGKONG SHANGHAI BEIJING CHINA TAIPEI SEOUL TOKYO JAPAN "
-    "SYDNEY AUCKLAND";
+    "SYDNEY AUCKLAND MANILA JAKARTA BANGKOK KUALALUMPUR HANOI SHENZHEN OSAKA KOREA TAIWAN KOLKATA DELHI KARACHI RIYADH "
+    "DOHA TELAVIV CAIRO NAIROBI LISBON BRUSSELS LUXEMBOURG VIENNA GENEVA ROME OSLO COPENHAGEN HELSINKI WARSAW "
+    "PRAGUE BUDAPEST ATHENS MONTREAL VANCOUVER BOSTON HOUSTON DENVER LOSANGELES MEXICO BOGOTA LIMA SANTIAGO "
+    "BUENOSAIRES BRASILIA MELBOURNE PERTH WELLINGTON 北京 上海 中国 香港 台北 台湾 台灣 新加坡 东京 東京 日本 首尔 "
+    "悉尼 伦敦 "
+    "倫敦 纽约 紐約 芝加哥 美东 美東 美西 ロンドン ニューヨーク 서울 한국 런던 뉴욕";
+// Abbreviations of a standard time. A name, unlike a value, keeps them during daylight saving time, and CST is also
+// China's. So they have no offset.
+constexpr std::string_view kStandardTimeNames = "WET CET MEZ EET EST CST MST PST AEST NZST";
 constexpr std::string_view kZoneAreas =
     "AFRICA AMERICA ANTARCTICA ASIA ATLANTIC AUSTRALIA BRAZIL CANADA ETC EUROPE INDIAN PACIFIC US";
 // Words in brackets that describe the unit, the format or the event.
 constexpr std::string_view kOtherWords =
     "LOCAL LOCALTIME EXCHANGE VENUE MARKET TIME TIMESTAMP DATE DATETIME ZONE TRADE EXEC EXECUTION FILL ISO RFC UNIX "
     "EPOCH SINCE MIDNIGHT IN SEC SECS SECONDS MSEC MILLIS MILLISECONDS USEC US MICROS MICROSECONDS NSEC NS NANOS "
-    "NANOSECONDS AM PM HOUR HR \u00B5S \u03BCS";
+    "NANOSECONDS AM PM HOUR HR \u00B5S \u03BCS TAG FIX FORMAT ДД ММ ГГ ГГГГ ЧЧ СС";
 // Zones that are also words, as in "Est. time", "Date et heure" and "Ist-Zeit".
 constexpr std::string_view kAmbiguousNames = "ET EST IST ART MET CAT EAT PET WEST WET";
 constexpr std::string_view kInvalidZone = "?";
-constexpr auto kTimeWords = std::to_array<std::string_view>({"TIMESTAMP", "DATETIME", "TIME", "DATE"});
+constexpr auto kTimeWords =
+    std::to_array<std::string_view>({"TIMESTAMP", "DATETIME", "TIME", "DATE", "时间", "時間", "時刻", "시간"});
 
 bool is_word_byte(char byte) { return is_letter(byte) || !is_ascii({&byte, 1}); }
 bool is_lower_case(char byte) { return to_upper(byte) != byte; }
@@ -90,7 +99,9 @@ std::string find_offset(std::string_view name) {
       const bool is_alone = index == 0 || std::string_view("([ _").find(name[index - 1]) != std::string_view::npos;
       if (digits.empty() || !is_digit(digits.front()) ||
           !(before.ends_with("UTC") || before.ends_with("GMT") ||
-            (is_alone && digits.size() >= 2 && digits.data() == &name[index + sign.size()]) ||
+            (is_alone &&
+             (digits.size() >= 2 || (sign == "+" && before != "T" && !name.substr(0, index).ends_with(" T "))) &&
+             digits.data() == &name[index + sign.size()]) ||
             name.substr(0, index).ends_with('('))) {
         continue;
       }
@@ -125,6 +136,18 @@ std::string find_word_zone(const std::vector<Word>& words, std::size_t index) {
   return is_zone_word(text) ? text : "";
 }
 
+// A part of a date or time format in any language, such as "HH", "MON", "CCYYMMDD" or "JJJJ". `word` is in upper case.
+bool is_format_word(std::string word) {
+  for (const std::string_view part : {"MONTH", "MON", "MI"}) {
+    if (const std::size_t offset = word.find(part); offset != std::string::npos) word.erase(offset, part.size());
+  }
+  for (std::size_t begin = 0, end = 0; begin < word.size(); begin = end) {
+    end = std::min(word.find_first_not_of(word[begin], begin), word.size());
+    if (end - begin == 1 && std::string_view("YMDHSFT").find(word[begin]) == std::string_view::npos) return false;
+  }
+  return true;
+}
+
 bool may_be_zone(const Word& word, std::string_view name) {
   const std::string text = normalize_name(word.text);
   // Nearly all abbreviations end in T. The "est" of "est_time" may be one, or mean "estimated".
@@ -133,41 +156,24 @@ bool may_be_zone(const Word& word, std::string_view name) {
   if (is_abbreviation ||
       (word.offset == 0 && name.substr(word.text.size()).starts_with('_') && contains_word(kAmbiguousNames, text)))
     return true;
-  return word.is_in_brackets && text.find_first_not_of("YMDHSFT") != std::string::npos &&
-         !contains_word(kOtherWords, text);
+  return word.is_in_brackets && !is_format_word(text) && !contains_word(kOtherWords, text);
 }
 
-// As in "UTC8", "utc_8" and "CET+1", whose offsets are unclear.
+// As in "UTC8", "UTC 8", "Time..UTC.8." and "CET+1", whose offsets are unclear.
 bool precedes_number(const Word& word, std::string_view name) {
   std::string_view rest = name.substr(word.offset + word.text.size());
-  rest.remove_prefix(rest.find_first_of("_+-") == 0 ? 1 : 0);
-  return std::ranges::any_of(std::string_view(rest.begin(), std::ranges::find_if_not(rest, is_digit)),
-                             [](char digit) { return digit != '0'; });
-}
-
-std::string replace_wide_marks(std::string_view name) {
-  std::string text(name);
-  for (const auto& [mark, replacement] : {std::pair<std::string_view, std::string_view>("（", "("),
-                                          {"）", ")"},
-                                          {"【", "["},
-                                          {"】", "]"},
-                                          {"＋", "+"},
-                                          {"－", "-"},
-                                          {kNoBreakSpace, " "}}) {
-    for (std::size_t offset = 0; (offset = text.find(mark, offset)) != std::string::npos;)
-      text.replace(offset, mark.size(), replacement);
-  }
-  return text;
+  rest.remove_prefix(std::min(rest.find_first_not_of(" _+-.:"), rest.size()));
+  const std::string_view number = rest.substr(0, rest.find_first_not_of("0123456789:._"));
+  return number != "24" && number.find_first_of("123456789") != std::string_view::npos;  // "24h" is a format.
 }
 
 // scan_zone() takes a text with a slash as one name.
 std::string join_zone_names(const std::vector<std::string>& names, bool is_certain) {
   const bool is_single_word =
-      names.size() == 1 && is_ascii(names.front()) && (is_certain || !is_zone_word(names.front()));
+      names.size() == 1 && is_ascii(names.front()) &&
+      (is_certain ? !contains_word(kStandardTimeNames, names.front()) : !is_zone_word(names.front()));
   return fmt::format("{}{}", is_single_word ? "" : "Zone/", fmt::join(names, "/"));
 }
-
-}  // namespace
 
 NamedZone find_named_zone(std::string_view written_name) {
   const std::string column_name = replace_wide_marks(written_name);
@@ -186,6 +192,13 @@ NamedZone find_named_zone(std::string_view written_name) {
   // "CET/CEST" has no single offset.
   if (!zones.empty()) return {join_zone_names(zones, true)};
   return unknown_words.empty() ? NamedZone{} : NamedZone{join_zone_names(unknown_words, false), false};
+}
+
+}  // namespace
+
+NamedZone find_column_zone(const BoundColumn& column, const Schema& schema) {
+  const ColumnUnit* const unit = schema.find_column_unit(column.declaration, true);
+  return unit != nullptr ? NamedZone{unit->text} : find_named_zone(column.name);
 }
 
 }  // namespace rankscan::replay

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "replay/schema/column_binding.hpp"
+
 namespace rankscan::replay {
 
 struct NamedZone {
@@ -11,6 +13,7 @@ struct NamedZone {
   bool is_certain = true;  // Otherwise it is an unknown abbreviation or text in brackets, which may be a zone.
 };
 
-[[nodiscard]] NamedZone find_named_zone(std::string_view written_name);
+// The "zone" that `schema` declares for `column`, or else that of its name.
+[[nodiscard]] NamedZone find_column_zone(const BoundColumn& column, const Schema& schema);
 
 }  // namespace rankscan::replay

@@ -15,8 +15,7 @@ scope without books, where `HiddenAmendmentCheck` refuses an omitted amendment o
 **Options.** Refusing every omitted correction with an undeclared key would refuse ordinary FIX files. Ignoring the side would refuse the bust of a trade
 whose two sides share a key. Keeping all omitted rows until the join would be exact, but costs as much as no filter, and omitted rows may be invalid.
 
-**Limits.** Undeclared keys that count separately for each symbol are refused if a kept trade has an omitted amendment's key and side. The message gives the
-declaration. With an undeclared key, a cancellation that misstates both the book and the side looks like that of the other side.
+**Limits.** With an undeclared key, a cancellation that misstates both the book and the side looks like that of the other side.
 
 **Cost.** With filters, the join sorts each selected row twice, and an omitted correction with an undeclared key makes the files be parsed again.
 Converting 1,000,000 generated rows with `--where account=...` took 0.37 to 0.42 s of CPU time instead of 0.31 to 0.32 s, in two runs each on a loaded machine.

@@ -237,12 +237,35 @@ TEST(ColumnTest, TheUnitInAPricesNameIsUsedOrRefused) {
                                        {"price_usd", "USD"},
                                        {"Kurs in €", "EUR"},
                                        {"Px [ZAc]", "ZAC"},
+                                       {"Price (ZAC)", "ZAC"},
+                                       {"price_ila", "ILA"},
+                                       {"priceGBX", "GBX"},
+                                       {"Price.GBX", "GBX"},
+                                       {"Price（GBp）", "GBX"},
+                                       {"PriceEUR", "EUR"},
+                                       {"USDPrice", "USD"},
+                                       {"PriceEur", "EUR"},
+                                       {"Price (pence)", "GBX"},
+                                       {"Price (p)", "GBX"},
+                                       {"Price (USD cents)", "USDc"},
+                                       {"Price in cents", "CENTS"},
+                                       {"Price per cent", ""},
                                        {"Rate EUR/USD", ""},
                                        {"Try price", ""}}) {
     EXPECT_EQ(parse_rows(fmt::format("symbol,side,quantity,{}\nA,buy,1,2\n", name), schema).at(0).currency, currency);
   }
   expect_error("symbol,side,quantity,Price (GBp),ccy\nA,buy,1,2,GBP\n", "\"Price (GBp)\" is not in GBP", schema);
   expect_error("symbol,side,quantity,Price (%)\nA,buy,1,2\n", "--price-column");
+}
+
+TEST(ColumnTest, ADeclaredCurrencyReplacesThatOfTheName) {
+  const std::string text = "symbol,side,quantity,Price (cents),ccy\nA,buy,1,2,USX\n";
+  expect_error(text, R"(declare its "currency")", make_schema(R"("4": "price")"));
+  for (const char* currency : {"USX", "none"}) {
+    const Schema schema = make_schema(fmt::format(R"("4": {{"role": "price", "currency": "{}"}})", currency));
+    EXPECT_EQ(parse_rows(text, schema).at(0).currency, "USX");
+  }
+  expect_error(text, "is not in", make_schema(R"("4": {"role": "price", "currency": "USD"})"));
 }
 
 }  // namespace

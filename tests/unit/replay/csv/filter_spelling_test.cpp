@@ -51,6 +51,12 @@ TEST(FilterSpellingTest, CaseAndCompositionMakeNoDifferenceInAnyScript) {
                   "refused");
 }
 
+TEST(FilterSpellingTest, NamesThatBooksCannotTellApartAreRefused) {
+  const Pairs pairs{{"Acme Corp", "Acme Corp."}, {"7A", "007A"}, {"'A1", "A1"}, {"A1", "=\"A1\""}, {"A 5.50", "A 5.5"}};
+  expect_relation("account", pairs, "refused");
+  expect_relation("account", pairs, "different", {.symbol_case = SymbolCase::kDistinct});
+}
+
 TEST(FilterSpellingTest, NumbersOfAnyLengthAreCompared) {
   const std::string digits = "1234567890123456789012345678901234567890123";
   expect_relation("account",

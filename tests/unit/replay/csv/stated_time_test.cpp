@@ -18,7 +18,7 @@ EventTime read_named_time(const std::string& name, const std::string& text = kTi
 }
 
 TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
-  for (const auto& [name, zone] : Pairs{{"Time (CET)", "CET"},
+  for (const auto& [name, zone] : Pairs{{"Time (CEST)", "CEST"},
                                         {"Time (UTC+8)", "+08"},
                                         {"UTC+8 Time", "+08"},
                                         {"Time (UTC+0)", "Z"},
@@ -29,8 +29,8 @@ TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
                                         {"Time (GMT+5.5)", "+05:30"},
                                         {"ts_utc_plus_2", "+02"},
                                         {"Time (CET, UTC+1)", "+01"},
-                                        {"time_est", "EST"},
-                                        {"EST Time", "EST"},
+                                        {"time_edt", "EDT"},
+                                        {"EDT Time", "EDT"},
                                         {"execTimeJST", "JST"},
                                         {"TIMESTAMPGMT", "Z"},
                                         {"utctimestamp", "Z"},
@@ -46,7 +46,9 @@ TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
                                         {"Time AMT", "AMT"},
                                         {"ts_asia_kolkata", "Asia/Kolkata"},
                                         {"时间（JST）", "JST"},
-                                        {"cet_time", "CET"}}) {
+                                        {"cest_time", "CEST"},
+                                        {"Time +8", "+08"},
+                                        {"Time (JST 24h)", "JST"}}) {
     EXPECT_EQ(read_named_time(name), parse_time(fmt::format("{} {}", kTime, zone))) << name;
   }
   EXPECT_EQ(read_named_time("Time (CET)", kTime + "Z"), parse_time(kTime + "Z"));
@@ -55,7 +57,8 @@ TEST(NamedZoneTest, AZoneInANameIsLikeOneInTheValues) {
 TEST(NamedZoneTest, UnknownZonesAreNotTakenForOneAnother) {
   std::vector<std::uint16_t> hashes{0};
   for (const char* name : {"Time (New York)", "London Time", "Time (Eastern)", "Time (CET/CEST)", "Time (北京)",
-                           "Time (Lagos)", "ts_tokyo", "est_time"}) {
+                           "Time (Lagos)", "ts_tokyo", "est_time", "Time (CET)", "time_cst", "MST Time", "纽约时间",
+                           "伦敦时间", "Time Manila", "Time Lisbon"}) {
     const EventTime time = read_named_time(name);
     EXPECT_THAT(hashes, testing::Not(testing::Contains(time.zone_hash))) << name;
     hashes.push_back(time.zone_hash);
@@ -63,9 +66,29 @@ TEST(NamedZoneTest, UnknownZonesAreNotTakenForOneAnother) {
 }
 
 TEST(NamedZoneTest, OtherWordsAreNoZone) {
-  for (const char* name : {"Est. time", "Date et heure", "Ist-Zeit", "EVENT_TIME", "Time (ms)", "Time (local)",
-                           "Time (YYYY-MM-DD HH:MM:SS)", "Time (ISO 8601)", "T+1 time", "Time-2", "mgmt time", "Latest",
-                           "Date/Time", "Time (24h)", "Time (µs)"}) {
+  for (const char* name : {"Est. time",
+                           "Date et heure",
+                           "Ist-Zeit",
+                           "EVENT_TIME",
+                           "Time (ms)",
+                           "Time (local)",
+                           "Time (YYYY-MM-DD HH:MM:SS)",
+                           "Time (ISO 8601)",
+                           "T+1 time",
+                           "Time-2",
+                           "mgmt time",
+                           "Latest",
+                           "Date/Time",
+                           "Time (24h)",
+                           "Time (µs)",
+                           "T +1 time",
+                           "Date (DD-MON-YYYY)",
+                           "Date (CCYYMMDD)",
+                           "Date (TT.MM.JJJJ)",
+                           "Date (JJ/MM/AAAA)",
+                           "Time (HH24:MI:SS)",
+                           "Time (hh:mm:ss.nnn)",
+                           "TransactTime (tag 60)"}) {
     EXPECT_EQ(read_named_time(name), parse_time(kTime)) << name;
   }
 }
@@ -76,20 +99,34 @@ TEST(NamedZoneTest, TheZonesOfSeveralColumnsAgreeOrAreRefused) {
         parse_text(fmt::format("{},{}{},A,buy,1,1\n", names, kEventHeader, values), make_schema(columns));
     return result.rows.empty() ? result.error : format_time(result.rows[0].time);
   };
-  EXPECT_EQ(read_time("Time (CET),tz", kTime + ",EST", R"("1": "time")"), "2031-01-14T15:00:00+01:00");
+  EXPECT_EQ(read_time("Time (CEST),tz", kTime + ",EST", R"("1": "time")"), "2031-01-14T15:00:00+02:00");
   EXPECT_EQ(read_time("Date (JST),Time", "2031-01-14,15:00", R"("1": "date")"), "2031-01-14T15:00+09:00");
   EXPECT_THAT(read_time("Date (JST),Time (UTC)", "2031-01-14,15:00", R"("1": "date")"),
               testing::HasSubstr("another zone"));
   EXPECT_THAT(read_time("Time (Lagos),tz", kTime + ",EST", R"("1": "time")"), testing::HasSubstr("may state a zone"));
   EXPECT_THAT(read_time("Time (UTC+25)", kTime, R"("1": "time")"), testing::HasSubstr("no valid zone"));
-  for (const char* name : {"time_utc8", "time_utc_8", "Time (CET+1)"}) {
+  for (const char* name : {"time_utc8", "time_utc_8", "Time (CET+1)", "Time (UTC 8)", "Time (GMT 08:00)",
+                           "Time..UTC.8.", "time_utc__8_"}) {
     EXPECT_THAT(read_time(name, kTime, R"("1": "time")"), testing::HasSubstr("no valid zone"));
   }
   const Schema schema = make_schema(R"("1": "time", "2": "original-time", "id": "key")");
   const ParsedFiles result = parse_text(
-      fmt::format("Time (UTC),Traded (CET),id,status,{0}{1},{1},7,Trade Cancel,A,buy,1,1\n", kEventHeader, kTime),
+      fmt::format("Time (UTC),Traded (JST),id,status,{0}{1},{1},7,Trade Cancel,A,buy,1,1\n", kEventHeader, kTime),
       schema);
-  EXPECT_EQ(result.amendments.at(0).original_time, parse_time(kTime + " CET"));
+  EXPECT_EQ(result.amendments.at(0).original_time, parse_time(kTime + " JST"));
+}
+
+TEST(NamedZoneTest, ADeclaredZoneReplacesThatOfTheName) {
+  for (const char* name : {"Time (CST)", "Time (UTC 8)", "Time (booked)", "Time"}) {
+    for (const auto& [zone, suffix] : Pairs{{"+08:00", "+08:00"}, {"none", ""}}) {
+      const Schema schema = make_schema(fmt::format(R"("{}": {{"role": "time", "zone": "{}"}})", name, zone));
+      EXPECT_EQ(parse_rows(fmt::format("{},{}{},A,buy,1,1\n", name, kEventHeader, kTime), schema).at(0).time,
+                parse_time(kTime + suffix))
+          << name;
+    }
+  }
+  EXPECT_THROW(make_schema(R"("t": {"role": "time", "zone": "+25"})"), InputError);
+  EXPECT_THROW(check_schema(make_schema(R"("t": {"role": "price", "zone": "UTC"})")), InputError);
 }
 
 TEST(StatedTimeTest, TheDateOrderAppliesToAMonthName) {

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "unit/replay/reconciliation/converted_files.hpp"
+#include "unit/replay/reconciliation/night_replay.hpp"
 
 namespace rankscan::replay::test {
 namespace {
@@ -55,6 +55,96 @@ TEST(FilteredAmendment, AnExcludedAmendmentMustRepeatAKeptOne) {
     expect_refusal({fmt::format("{}copy{}", trade, row)}, "line 3: a filter omits this", schema);
     EXPECT_EQ(convert_events({fmt::format("{0}copy{1}main{1}", trade, row)}, schema),
               convert_events({fmt::format("{}main{}", trade, row)}, schema));
+  }
+}
+
+TEST(FilteredAmendment, AnExcludedCorrectionNeedsTheValuesOfAKeptOne) {
+  for (const bool declares_key : {false, true}) {
+    Schema schema = make_filtered_schema({"channel", "copy", true}, declares_key);
+    schema.declare_column("channel", Role::kIgnore);
+    const std::string text = "channel," + kHeader + "main,E1,,F,A,X,buy,100,5\nmain,E1,,G,A,X,buy,100,6\n";
+    for (const char* rows : {"copy,E1,,G,A,X,buy,10,6\n", "copy,E1,,G,A,X,buy,many,6\n"}) {
+      expect_refusal({text + rows}, "line 4: a filter omits this correction", schema);
+    }
+    expect_refusal({text + "main,E1,,G,A,X,buy,100,7\ncopy,E1,,G,A,X,buy,100,6\n"},
+                   "line 5: a filter omits this correction", schema);
+    EXPECT_THAT(convert_events({text + "copy,E1,,G,A,X,buy,100.0,6.00\nmain,E1,,G,A,X,buy,100,7\n"}, schema),
+                testing::ElementsAre(make_whole_trade(100, 7)));
+  }
+}
+
+TEST(FilteredAmendment, AnUndeclaredKeyMayRecurInAnOmittedBook) {
+  const Schema schema = make_filtered_schema({"account", "A"}, false);
+  for (const char* row : {"E1,,H,B,X,buy,3,5\n", "E1,,G,B,X,buy,3,6\n"}) {
+    EXPECT_EQ(convert_events({kTrades + "E1,,F,B,X,buy,3,5\n" + row}, schema).size(), 2);
+    for (const char* other_trade : {"E1,,F,B,X,sell,3,5\n", "E1,,F,C,X,buy,3,5\n"}) {
+      expect_refusal({kTrades + other_trade + row}, "line 5: a filter omits this", schema);
+    }
+  }
+}
+
+TEST(FilteredAmendment, AnOmittedAmendmentIsNoRowWithoutATime) {
+  Schema schema = make_amendment_schema();
+  schema.filters = {{"symbol", "B", true}};
+  const std::string header = "time,id,action,symbol,side,quantity,price\n";
+  const std::string omitted_rows = "2031-03-12 11:00,3,N,B,buy,1,1\n2031-03-12 11:01,3,X,B,buy,1,1\n";
+  const std::string opening = replay_night("", {header + "2031-03-11 10:00,1,N,A,buy,100,50\n"}, schema);
+  const std::string text = header +
+                           "2031-03-12 10:00,2,N,A,buy,5,50\n2031-03-12 10:01,2,R,A,buy,5,50\n"
+                           "2031-03-12 10:02,4,N,C,buy,5,50\n";
+  EXPECT_EQ(replay_night(opening, {text + omitted_rows}, schema), replay_night(opening, {text}, schema));
+  const std::string later_text = header + "2031-03-12 15:00,7,N,A,buy,1,50\n";
+  EXPECT_EQ(convert_events({store_files({text + omitted_rows}, schema), later_text}, make_amendment_schema()).size(),
+            2);
+}
+
+// Keys count for each book, the rows are divided into files at random, and a second channel repeats some of them or
+// adds a correction of its own.
+TEST(FilteredAmendment, AFilteredFeedHasTheEventsOfItsSelectedRows) {
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    std::mt19937 random(seed);
+    const std::string header = "time,channel," + kHeader;
+    std::vector<std::string> texts{header};
+    std::string selected_text = header;
+    bool hides_correction = false;
+    int row_count = 0;
+    for (int key = 1; key <= 4; ++key) {
+      for (const std::string_view book : {"A,X", "A,Y", "B,X", "C,X"}) {
+        const std::string_view side = random() % 2 == 0 ? "buy" : "sell";
+        const auto add_row = [&](std::string_view channel, char action, int price) {
+          if (random() % 4 == 0 && texts.size() < 20) texts.push_back(header);
+          const std::string row = fmt::format("2031-03-14 10:{:02}:{:02},{},E{},,{},{},{},{},{}\n", row_count / 60,
+                                              row_count % 60, channel, key, action, book, side, key, price);
+          ++row_count;
+          texts.back() += row;
+          if (book == "A,X" && channel == "main") selected_text += row;
+        };
+        const auto add_rows = [&](char action, int price) {
+          add_row("main", action, price);
+          if (random() % 3 == 0) add_row("copy", action, price);
+        };
+        add_rows('F', 5);
+        const char action = "GHGF"[random() % 4];
+        if (action != 'F') add_rows(action, action == 'G' ? 6 : 5);
+        if (action == 'G' && random() % 4 == 0) {
+          add_row("copy", 'G', 7);
+          hides_correction |= book == "A,X";
+        }
+      }
+    }
+    SCOPED_TRACE(fmt::format("{}", fmt::join(texts, "")));
+    Schema schema;
+    schema.declare_column("channel", Role::kIgnore);
+    const std::vector<Event> expected_events = convert_events({selected_text}, schema);
+    schema.filters = {{"account", "A"}, {"symbol", "Y", true}, {"channel", "copy", true}};
+    const auto list_events = [&] {
+      return convert_files(texts, schema, {.thread_count = 1, .block_row_count = seed % 3 * 3}).batch.events;
+    };
+    if (hides_correction) {
+      EXPECT_THAT(list_events, is_refused_with("a filter omits this correction"));
+    } else {
+      EXPECT_EQ(list_events(), expected_events);
+    }
   }
 }
 

@@ -45,5 +45,13 @@ TEST(SymbolCase, UpperMergesNamesOfAnyScriptInAllKindsOfFiles) {
             "MÜLLER\x1FX");
 }
 
+TEST(SymbolCase, UpperRefusesNamesThatDifferInTheDotOfAnI) {
+  for (const auto& [first, second] :
+       std::vector<std::array<std::string, 2>>{{"Kır", "Kir"}, {"Kır", "KIR"}, {"İş", "iş"}}) {
+    expect_refusal({fmt::format("symbol,side,quantity,price\n{},buy,1,5\n{},buy,2,5\n", first, second)},
+                   "line 3: .*--symbol-case distinct", {.symbol_case = SymbolCase::kUpper});
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay::test
