@@ -231,6 +231,7 @@ class NightWithOtherInput : public Night, public testing::WithParamInterface<boo
   void start_with_other_host(const std::string& common_options, const std::string& options) {
     block_closing_file(0);
     const bool is_late = GetParam();
+    if (is_late) block_closing_file(1);  // It could write its books before host 2 arrives.
     const std::string timeout = "--start-timeout 1s ";
     if (!is_late) start_host(2, timeout + options);
     for (const int host : {1, 0}) start_host(host, timeout + common_options);
@@ -418,15 +419,18 @@ class NightWithLateHost : public Night {
   void SetUp() override {
     start_hosts();
     for (const auto& [host, launcher] : launchers_) ASSERT_EQ(launcher->wait().exit_status, 0);
-    for (const int host : {0, 1}) remove_all(get_path(host, "export"));
-    remove(get_path(0, "closing.csv"));
+    for (const int host : {0, 1}) {
+      remove_all(get_path(host, "export"));
+      remove(get_path(host, "closing.csv"));
+    }
   }
 
   void run_without_host_2() {
     block_closing_file(0);
     const std::string options = "--resume --start-timeout 1s";
     for (const int host : {0, 1}) start_host(host, options);
-    ASSERT_TRUE(wait_for_message(0, "starting without host 2"));
+    // During the conversion or the steps, host 2 could get ranks.
+    ASSERT_TRUE(wait_until([&] { return exists(get_path(1, "closing.csv")); }));
     start_host(2, options);
     ASSERT_TRUE(wait_for_message(2, "waits as a spare"));
     fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
