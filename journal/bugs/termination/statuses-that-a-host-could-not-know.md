@@ -6,7 +6,7 @@
 |---|---|---|---|---|
 | O20 | A host that was cut off and stopped exited with 143 and "the job was stopped", while the job completed | Only a host in a copy set needed an agreed outcome or a drain for that status | Every host that has been in the job needs one. A host for whose data the job stops exits with 1 too | `ClusterStop.TheCommandFailsIfItsHostIsCutOffAndTheJobContinues`, `LauncherResult.*` |
 | O2 | `rankscan stop` exited with 0 at a restarted host, and the job ran on | The host answered "no job" without reading its state file | It answers that it has not rejoined, and the command exits with 1 | `ClusterDrain.TheStopCommandFailsAtAHostThatHasNotRejoinedItsJob` |
-| R3 | A launcher hid the agreed failure, such as lost output | It printed that only if the exit status differed from its own first failure's | It compares the messages. The test's ranks no longer pause to avoid the case | `ClusterFinishedLoop.ARebootOfBothHostsOfACopySetFailsTheJob` |
+| R3 | A launcher hid the agreed failure, such as lost output | It printed that only if the exit status differed from its own first failure's | It compares the messages | `JobStatus.PrintsTheAgreedFailureOnce...` |
 | J5 | Under another launcher all ranks exited with 0 after a finished loop's disk was replaced | Those hosts agree on no outcome, so no audit ran | A rank of each host checks its disk at exit, and exits with 1 | `FinishedLoopUnderAnotherLauncher.*` |
 
 **Cost.** A host whose ranks have succeeded, and which SIGTERM ends before the outcome, now exits with 1. `dlclose` no

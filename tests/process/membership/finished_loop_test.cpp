@@ -315,9 +315,10 @@ TEST_F(ClusterFinishedLoop, ASubgroupsOutputSurvivesTheCrashOfAnotherHostBeforeA
   expect_all_records({1, 2}, "first", 4);
 }
 
-// No recovery follows, and both hosts keep their state directories. Their new ranks cannot connect, and fail.
+// No recovery follows, and both hosts keep their state directories. Their new ranks cannot connect. If those of
+// host 1 exited, the job could end before host 2 has rebooted.
 TEST_F(ClusterFinishedLoop, ARebootOfBothHostsOfACopySetFailsTheJob) {
-  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare"}));
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare", "linger"}));
   for (const int machine : {1, 2}) {
     destroy_machines({machine});
     start_machine(machine);

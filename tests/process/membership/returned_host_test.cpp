@@ -25,9 +25,10 @@ TEST_F(KnownIssueReturnedHost, APauseInAStageLeavesLaterCallsPossible) {
   expect_failed_job("ranks have moved to hosts that may lack their input");
 }
 
-// Machines 1 and 2 have the output of a loop that has returned.
+// Machines 1 and 2 have the output of a loop that has returned. The exit of their new ranks would end the job too
+// early.
 TEST_F(KnownIssueReturnedHost, OutputSurvivesARebootOfAllItsHosts) {
-  for (const char* name : {"subgroup", "early", "declare"})
+  for (const char* name : {"subgroup", "early", "declare", "linger"})
     create_directory(get_output_directory().parent_path() / name);
   define_program(3, "", "finished_loop_rank");
   for (const int machine : {0, 1, 2}) start_machine(machine);

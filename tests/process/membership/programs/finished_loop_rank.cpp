@@ -7,6 +7,7 @@
 // - request: Rank 0 waits in on_finish for GATE or a request of the job.
 // - hold: The subgroup waits in on_start until that file is gone.
 // - later: It waits for GATE in a stage of tasks in on_finish, and the loop then checks its output.
+// - linger: A rank that has failed waits for a signal instead of exiting.
 // - move: It renames its output directory after the loop.
 // - repeat: With "calls", it runs the first loop again after GATE.
 // - shared: All machines use one output directory.
@@ -150,6 +151,7 @@ int main(int /*argc*/, char** argv) {
     Program(argv[1]).run();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
+    if (exists(fs::path(argv[1]).replace_filename("linger"))) ::pause();
     return EXIT_FAILURE;
   }
 }
