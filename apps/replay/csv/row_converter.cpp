@@ -458,7 +458,7 @@ Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValue
     const std::string_view row_zone = default_zone_.empty() ? get_value(Role::kZone) : default_zone_;
     const std::optional<EventTime> time =
         TimeParser({column.declaration.time_format, "", layout_.times.date_layouts})
-            .parse_fields({text, "", own_zone.text.empty() || !own_zone.is_certain ? row_zone : own_zone.text});
+            .parse_fields({text, "", own_zone.text.empty() ? row_zone : own_zone.text});
     if (!time) {
       throw InputError(fmt::format("{} in column {} is not a valid time", quote_value(text), quote_value(column.name)));
     }

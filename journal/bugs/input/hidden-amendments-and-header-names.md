@@ -10,6 +10,7 @@
 | `--where account=007A` missed `7A`, which the books refuse as ambiguous | Filters had rules of their own | Both use `fold_spelling` |
 | `Date (DD-MON-YYYY)` had a zone | Only seven letters counted as a format | Repeated letters, `MON` and `MI` count too |
 | `Time (UTC 8)` was UTC, and `Time (CST)` was always UTC-6 | One separator was skipped; a name was read like a value | The first is refused. A standard time in a name has no offset |
+| A reversal with `original (Manila)` crossed a split | An unknown zone of that column was replaced by the row's | It stays a zone without an offset |
 | `Price (ZAC)`, `priceGBX` and `Price (pence)` were netted with whole units | Too few codes and separators | More of both, and the names of minor units |
 | `--symbol-case upper` merged `Kır` and `Kir` | Both letters have the upper case `I` | The dotless i stays, and names that differ only in that dot are refused |
 

@@ -116,6 +116,13 @@ TEST(NamedZoneTest, TheZonesOfSeveralColumnsAgreeOrAreRefused) {
   EXPECT_EQ(result.amendments.at(0).original_time, parse_time(kTime + " JST"));
 }
 
+TEST(NamedZoneTest, AnUnknownZoneOfTheOriginalTimeIsNotThatOfTheRow) {
+  const ParsedFiles result = parse_text(
+      fmt::format("Time (UTC),Traded (Accra),id,status,{0}{1},{1},7,Trade Cancel,A,buy,1,1\n", kEventHeader, kTime),
+      make_schema(R"("1": "time", "2": "original-time", "id": "key")"));
+  EXPECT_EQ(result.amendments.at(0).original_time, read_named_time("Time (Accra)"));
+}
+
 TEST(NamedZoneTest, ADeclaredZoneReplacesThatOfTheName) {
   for (const char* name : {"Time (CST)", "Time (UTC 8)", "Time (booked)", "Time"}) {
     for (const auto& [zone, suffix] : Pairs{{"+08:00", "+08:00"}, {"none", ""}}) {
