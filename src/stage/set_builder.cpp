@@ -445,6 +445,18 @@ void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
 
 void SetBuilder::commit_set(const input::LeaderContext& context) {
   const bool is_writer = !is_shared_ || context.layout->own_index == 0;
+  // One host's record makes the earlier set obsolete, so by then no job may take this set's files for abandoned, even
+  // if it lacks that host.
+  if (options_.is_durable && !is_committed_ && !is_shared_ && context.layout->leaders.size() > 1 &&
+      !recorded_origin_ids_.empty()) {
+    gather_job_results(context,
+                       [record = record_, key = state_.get_options().key](const storage::Directory& directory) {
+                         synchronise_index_files(directory, key, record->origin_id);
+                         input::remove_claims(directory, record->origin_id);
+                         if (directory.read_status("")) directory.sync();
+                         return true;
+                       });
+  }
   if (options_.is_durable) {
     gather_job_results(
         context, [record = record_, key = state_.get_options().key, is_writer](const storage::Directory& directory) {

@@ -1,4 +1,8 @@
 // Several data sets, subgroups or jobs that use one directory.
+#include <sys/stat.h>
+
+#include <csignal>
+
 #include "data_set/data_set_job.hpp"
 #include "harness/directory_content.hpp"
 
@@ -176,6 +180,35 @@ TEST_F(DataSetOrigin, TheSetOfAHostThatMissedSeveralReplacementsIsIgnored) {
     fingerprint = expect_success();
   }
   settings_["OPEN"] = "1";
+  start_job(3);
+  EXPECT_EQ(expect_success(), fingerprint);
+}
+
+// FIFOs with the name of the new record stop hosts 0 and 1 in the commit, so that only host 2 writes it.
+TEST_F(DataSetOrigin, AJobWithoutTheOnlyHostOfANewRecordKeepsThatRecordsCells) {
+  settings_["INPUT"] = "";
+  start_job(3);
+  const std::string fingerprint = expect_success();
+  const auto kill_hosts = [&] {
+    for (const auto& [host, launcher] : hosts_) signal_process_tree(*launcher, SIGSTOP);
+    for (const auto& [host, launcher] : hosts_) kill_process_tree(*launcher);
+    while (!hosts_.empty()) wait_for_host(hosts_.begin()->first);
+  };
+  settings_.insert({{"GATE", "parse"}, {"GATE_TASK", "12"}});
+  start_job(3);
+  ASSERT_TRUE(wait_until([&] { return !list_files(0, ".claim").empty(); }));
+  const std::string claim_name = std::filesystem::path(*list_files(0, ".claim").begin()).filename();
+  const std::string record_name = claim_name.substr(0, claim_name.find('.', claim_name.find('.') + 1)) + ".commit";
+  for (const int host : {0, 1}) ASSERT_EQ(::mkfifo((get_directory(host) / record_name).c_str(), S_IRWXU), 0);
+  open_gate();
+  ASSERT_TRUE(wait_until([&] { return exists(get_directory(2) / record_name); }));
+  kill_hosts();
+  for (const int host : {0, 1}) remove(get_directory(host) / record_name);
+
+  settings_ = {{"INPUT", ""}, {"FIRST_BAD_TASK", "20"}};
+  start_job(2);
+  EXPECT_THAT(wait_for_job(1), HasSubstr("bad row in file-20"));
+  settings_ = {{"INPUT", ""}, {"OPEN", "1"}};
   start_job(3);
   EXPECT_EQ(expect_success(), fingerprint);
 }
