@@ -67,6 +67,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.release_timeout_ns = job.grace_period_ns / 5 * 3;
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
+  formation.subgroup_set_flag = options.subgroup_set_flag;
   formation.begin_disk_check = std::bind_front(&DiskMonitor::begin_check, &disks);
   formation.finish_disk_check = std::bind_front(&DiskMonitor::finish_check, &disks);
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);

@@ -1,6 +1,7 @@
 // What an agent needs to know about its job and its host.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <string>
 #include <vector>
@@ -40,11 +41,12 @@ struct AgentOptions {
   HostNetwork network;
   FileDescriptor listener;  // From listen_on_unix_socket.
 
-  // See protocol::FormationOptions. Under a foreign launcher no agent is restarted, so all four are unset.
+  // See protocol::FormationOptions. Under a foreign launcher no agent is restarted, so all five are unset.
   protocol::DurableState durable_state;
   std::uint64_t launcher_id = 0;
   std::function<std::optional<bool>(const protocol::DurableState& state)> store_state;
   std::function<std::optional<bool>(bool should_wait)> finish_store;
+  std::atomic<bool>* subgroup_set_flag = nullptr;
 
   std::vector<std::string> launch_command;  // That of each rank. Empty under a foreign launcher, as is the next.
   AdmissionHandler admit_process;

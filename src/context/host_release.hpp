@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <tuple>
 
+#include "base/field_codec.hpp"
+
 namespace rankscan {
 
 // Of one draining host. It covers all hosts that were draining when the ranks checked it.
@@ -23,9 +25,14 @@ struct HostRelease {
   // Independent of a drain: the fewest copies that the epoch's hosts have of a partition of any data set, or 0 if that
   // is unknown.
   std::uint16_t min_copy_count = 0;
+  bool has_counted_copies = false;  // False if no running rank of the host has counted them, as after a restart.
+  bool ignores_data_sets = false;   // No rank that has stated `state` has ever known of a data set.
 
   bool operator==(const HostRelease&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.state, self.machine_count, self.min_copy_count); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.state, self.machine_count, self.min_copy_count),
+                          std::tuple(pack_flags(self.has_counted_copies, self.ignores_data_sets)));
+  }
 };
 
 // What a leader knows of the copies of all data sets. It is valid for the hosts of `host_set_id`.
@@ -36,17 +43,20 @@ struct DataSetCopies {
 
 class SharedHostRelease {
  public:
-  void store_state(ReleaseState state, std::uint16_t machine_count) {
+  void store_state(ReleaseState state, std::uint16_t machine_count, bool ignores_data_sets) {
+    ignores_data_sets_ = ignores_data_sets;
     machine_count_ = machine_count;
     state_ = state;
   }
   void store_copies(const DataSetCopies& copies) {
     min_copy_count_ = copies.min_copy_count;
     host_set_id_ = copies.host_set_id;
+    has_counted_copies_ = true;
   }
   // `host_set_id` is that of the epoch.
   [[nodiscard]] HostRelease load_release(std::uint64_t host_set_id) const {
-    return {state_, machine_count_, host_set_id_ == host_set_id ? min_copy_count_.load() : std::uint16_t{0}};
+    return {state_, machine_count_, host_set_id_ == host_set_id ? min_copy_count_.load() : std::uint16_t{0},
+            has_counted_copies_, ignores_data_sets_};
   }
 
  private:
@@ -54,6 +64,8 @@ class SharedHostRelease {
   std::atomic<std::uint16_t> machine_count_;
   std::atomic<std::uint16_t> min_copy_count_;
   std::atomic<std::uint64_t> host_set_id_;
+  std::atomic<bool> has_counted_copies_;
+  std::atomic<bool> ignores_data_sets_;
 };
 
 }  // namespace rankscan

@@ -49,9 +49,9 @@ class LoopReporter {
   }
 
   // Only for the current epoch.
-  void publish_release(ReleaseState state, std::uint16_t machine_count = 0) {
+  void publish_release(ReleaseState state, std::uint16_t machine_count = 0, bool ignores_data_sets = false) {
     const std::scoped_lock lock(mutex_);
-    if (shared_counts_ != nullptr) shared_counts_->release.store_state(state, machine_count);
+    if (shared_counts_ != nullptr) shared_counts_->release.store_state(state, machine_count, ignores_data_sets);
   }
 
   // Only a host's leader calls it.

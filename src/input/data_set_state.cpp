@@ -58,12 +58,12 @@ void DataSetState::select_committed_files(const SetRecord& record) {
   if (!record.replaced_origin_ids.empty()) files_->select_files(record.origin_id, true);
 }
 
-void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
+void DataSetState::set_record(std::shared_ptr<const SetRecord> record, bool is_received) {
   record_ = std::move(record);
   select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
-  if (options_.is_durable) history_->add_set(files_->get_path(), origin_id_);
+  if (options_.is_durable && !is_received) history_->add_set(files_->get_path(), origin_id_);
   files_->set_damage_handler([weak_repair = std::weak_ptr(repair_), remote = remote_, record = record_,
                               options = make_store_options({})](const std::shared_ptr<SetFiles>& files,
                                                                 const std::string& stem) {
@@ -101,6 +101,7 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
     if (claim) claim->acquire_lock(directory);
     const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory);
     CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
+    report.directory = files->get_path();
     if (record) {
       report.complete =
           list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));
@@ -113,9 +114,12 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
   });
 }
 
-std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
+std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set) {
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
-  const HostLayout& layout = *placement->layout;
+  HostLayout layout = *placement->layout;
+  for (std::size_t host = 0; skips_hosts_without_set && host < layout.leaders.size(); ++host) {
+    layout.leaders[host].is_draining |= placement->copies[host].server.address.port == 0;
+  }
   const std::uint64_t partition_count = record_->definition.partition_count;
   PartitionSet available;
   for (const HostCopies& host : placement->copies) available.insert(host.complete);

@@ -36,14 +36,16 @@ struct CopyReport {
   std::uint64_t recomputable_partition_count = 0;  // 0 unless the set is recomputable.
   std::vector<PartitionRange> damaged{};
   std::uint64_t directory_inode = 0;
+  std::string directory{};
 
   [[nodiscard]] HostCopies get_copies() const {
-    return {server, make_partition_set(held), make_partition_set(complete), make_partition_set(damaged),
-            directory_inode};
+    return {
+        server,   make_partition_set(held), make_partition_set(complete), make_partition_set(damaged), directory_inode,
+        directory};
   }
   static auto get_fields(auto& self) {
     return std::tie(self.set_id, self.server, self.held, self.complete, self.recomputable_partition_count, self.damaged,
-                    self.directory_inode);
+                    self.directory_inode, self.directory);
   }
 };
 
@@ -73,8 +75,8 @@ class DataSetState {
   void select_committed_files(const SetRecord& record);
   [[nodiscard]] std::uint64_t get_origin_id() const noexcept { return origin_id_; }
 
-  // Once, before there is a handle.
-  void set_record(std::shared_ptr<const SetRecord> record);
+  // Once, before there is a handle. The SetHistory omits a set that `is_received`, because it would miss its removal.
+  void set_record(std::shared_ptr<const SetRecord> record, bool is_received = false);
   [[nodiscard]] const std::shared_ptr<const SetRecord>& get_record() const noexcept { return record_; }
   [[nodiscard]] const RunIdentity& get_identity() const noexcept { return identity_; }
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
@@ -84,8 +86,9 @@ class DataSetState {
   [[nodiscard]] std::future<CopyReport> start_inspection(const detail::HostResources& resources,
                                                          std::shared_ptr<const SetRecord> record);
   // On a leader: fetches the copies that the current placement lacks for `copy_count`, and that belong on this host.
-  // The result is invalid if there are none. A fault only causes a warning.
-  std::future<bool> start_restoration(std::size_t copy_count);
+  // The result is invalid if there are none. A fault only causes a warning. With `skips_hosts_without_set`, no copy is
+  // planned for a host that does not serve the set.
+  std::future<bool> start_restoration(std::size_t copy_count, bool skips_hosts_without_set = false);
 
   // Removes the files of this origin, and with `removes_directory` the directory if that is then empty.
   void remove(bool removes_directory = true);

@@ -36,7 +36,8 @@ void restore_copies(const LeaderContext& context, const SetList& sets, std::size
                     Nanoseconds end_time) {
   std::vector<std::future<bool>> restorations;
   for (const std::shared_ptr<DataSetState>& set : sets) {
-    restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count)));
+    restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count),
+                                                  /*skips_hosts_without_set=*/true));
   }
   context.group.gather_reports<bool>([&]() -> std::optional<bool> {
     const auto deadline = std::chrono::steady_clock::now() + kLeaderPollInterval;
@@ -56,10 +57,11 @@ class DrainCheck {
 
   // Collective. Returns false unless some rank has a drain request, and none a stop request.
   bool answer_request() {
-    std::array<std::uint64_t, 2> values{static_cast<std::uint64_t>(communicator_.poll_job_request()),
-                                        network_->has_known_sets() ? 1U : 0U};
+    std::array<std::uint64_t, 3> values{static_cast<std::uint64_t>(communicator_.poll_job_request()),
+                                        network_->has_known_sets() ? 1U : 0U, network_->has_had_sets() ? 1U : 0U};
     communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
     has_sets_ = values[1] != 0;
+    has_had_sets_ = has_sets_ || values[2] != 0;
     if (static_cast<JobRequest>(values[0]) != JobRequest::kDrain) return false;
     release_hosts();
     return true;
@@ -88,7 +90,7 @@ class DrainCheck {
   void publish_state(ReleaseState state) const {
     if (!terms_.is_host_draining) return;
     const int machine_count = std::max<int>(terms_.machine_count, output_.copy_count);
-    state_.reporter->publish_release(state, static_cast<std::uint16_t>(machine_count));
+    state_.reporter->publish_release(state, static_cast<std::uint16_t>(machine_count), !has_had_sets_);
   }
 
   bool locate_only_copies(const LeaderContext& context) {
@@ -100,7 +102,8 @@ class DrainCheck {
 
   bool hand_over_only_copies() {
     const auto hand_over = [this](const LeaderContext& context) {
-      sets_ = network_->open_known_sets();
+      network_->share_sets(context);
+      sets_ = network_->open_known_sets(/*includes_received=*/true);
       if (!locate_only_copies(context)) return encode_fields(true);
       publish_state(ReleaseState::kPending);
       restore_copies(context, sets_, 1, kNever);
@@ -125,8 +128,9 @@ class DrainCheck {
   const detail::LoopState& state_ = detail::get_loop_state(communicator_);
   std::shared_ptr<HostNetwork> network_ = get_host_network(communicator_);
   HostRounds rounds_{communicator_, network_->get_client(), {.throws_on_request = false}};
-  bool has_sets_ = false;  // On any rank.
-  SetList sets_;           // On a leader.
+  bool has_sets_ = false;      // On any rank.
+  bool has_had_sets_ = false;  // On any rank.
+  SetList sets_;               // On a leader.
 };
 
 }  // namespace

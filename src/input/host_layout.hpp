@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <stop_token>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -61,6 +62,7 @@ struct HostCopies {
   PartitionSet complete{};            // Those of which it has all.
   PartitionSet damaged{};             // Those that only its damaged pieces would complete.
   std::uint64_t directory_inode = 0;  // 0 if the directory is absent.
+  std::string directory{};            // Empty if the host's leader does not know it.
 };
 
 struct SetPlacement {

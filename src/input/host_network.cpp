@@ -95,7 +95,7 @@ void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) {
   apply_received_placement(*set);
   if (set->get_options().is_durable) remember_set(*set, set->get_record());
   if (!set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
-  if (election_.layout && election_.layout->is_leader) publish_copies(list_sets());
+  if (election_.layout && election_.layout->is_leader) publish_copies(record_copies(list_sets()));
 }
 
 void HostNetwork::set_reporter(const std::shared_ptr<LoopReporter>& reporter) {
@@ -104,28 +104,13 @@ void HostNetwork::set_reporter(const std::shared_ptr<LoopReporter>& reporter) {
   if (set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
-void HostNetwork::remember_set(const DataSetState& set, std::shared_ptr<const SetRecord> record) {
-  const SetOptions& options = set.get_options();
-  std::erase_if(durable_sets_, [&](const auto& entry) {
-    const SetOptions& other = entry.second.options;
-    return other.key == options.key && other.directories == options.directories;
-  });
-  durable_sets_[options.set_id] = {options, std::move(record), set.get_removal_flag()};
-}
-
-void HostNetwork::forget_sets(const std::filesystem::path& directory) {
-  std::erase_if(durable_sets_, [&](const auto& entry) {
-    const std::filesystem::path path = entry.second.options.directories.front().lexically_relative(directory);
-    return !path.empty() && *path.begin() != "..";
-  });
-}
-
-std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets() {
+std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets(bool includes_received) {
   std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
-  for (const auto& [set_id, durable_set] : durable_sets_) {
+  for (const auto& [set_id, durable_set] : durable_sets_.get_entries()) {
+    if (durable_set.options.directories.empty() || (durable_set.is_received() && !includes_received)) continue;
     if (std::ranges::any_of(sets, [id = set_id](const auto& set) { return set->get_options().set_id == id; })) continue;
     sets.push_back(std::make_shared<DataSetState>(durable_set.options, shared_from_this()));
-    sets.back()->set_record(durable_set.record);
+    sets.back()->set_record(durable_set.record, durable_set.is_received());
   }
   return sets;
 }
@@ -137,7 +122,7 @@ std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
     if (set && !set->is_removed()) sets.push_back(std::move(set));
   }
   sets_.assign(sets.begin(), sets.end());
-  std::erase_if(durable_sets_, [](const auto& entry) { return entry.second.is_removed->load(); });
+  durable_sets_.forget_removed_sets();
   return sets;
 }
 
@@ -168,6 +153,7 @@ std::vector<HostNetwork::SharedPlacement> HostNetwork::list_new_placements() con
     SharedPlacement& shared = placements.emplace_back(SharedPlacement{entry.second});
     for (const HostCopies& host : remote->get_placement()->copies) {
       shared.copies.push_back({set_id, host.server, list_ranges(host.held), list_ranges(host.complete)});
+      shared.copies.back().directory = host.directory;
     }
   }
   return placements;
@@ -279,10 +265,18 @@ void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_
 
 void HostNetwork::locate_sets(const LeaderContext& context) {
   if (!std::exchange(needs_location_, false)) return;
-  const std::vector<std::shared_ptr<DataSetState>> sets = open_known_sets();
+  // This leader would not serve a received set for the rest of the epoch, so the placements must not list its copies.
+  const std::vector<std::shared_ptr<DataSetState>> sets = open_known_sets(/*includes_received=*/false);
   for (const std::uint64_t set_id : locate_copies(context, sets)) recompute_set(context, set_id);
-  publish_copies(sets);
+  const std::uint16_t min_count = record_copies(sets);
+  if (election_.has_sets) share_sets(context);
+  if (has_had_sets() || has_known_sets()) publish_copies(min_count);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
+}
+
+void HostNetwork::share_sets(const LeaderContext& context) {
+  durable_sets_.share_sets(context, host_set_id_);
+  if (!set_signal_ && has_known_sets()) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
 int HostNetwork::count_draining_hosts(HostRounds& rounds) {
@@ -291,15 +285,18 @@ int HostNetwork::count_draining_hosts(HostRounds& rounds) {
   return static_cast<int>(std::ranges::count(election_.layout->leaders, true, &HostLeader::is_draining));
 }
 
-void HostNetwork::publish_copies(std::span<const std::shared_ptr<DataSetState>> located_sets) {
+std::uint16_t HostNetwork::record_copies(std::span<const std::shared_ptr<DataSetState>> located_sets) {
   std::uint16_t min_count = UINT16_MAX;
   for (const std::shared_ptr<DataSetState>& set : located_sets) {
     const std::uint16_t copy_count = count_min_copies(*set);
     min_count = std::min(min_count, copy_count);
-    const auto durable_set = durable_sets_.find(set->get_options().set_id);
-    if (durable_set != durable_sets_.end()) durable_set->second.copies = {host_set_id_, copy_count};
+    durable_sets_.record_copies(set->get_options().set_id, {host_set_id_, copy_count});
   }
-  for (const auto& [set_id, set] : durable_sets_) {
+  return min_count;
+}
+
+void HostNetwork::publish_copies(std::uint16_t min_count) {
+  for (const auto& [set_id, set] : durable_sets_.get_entries()) {
     min_count = set.copies.host_set_id == host_set_id_ ? std::min(min_count, set.copies.min_copy_count) : 0;
   }
   reporter_->publish_copies({host_set_id_, min_count});

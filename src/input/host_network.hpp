@@ -9,6 +9,7 @@
 #include "context/loop_reporter.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
+#include "input/durable_sets.hpp"
 #include "input/leader_election.hpp"
 #include "system/random_id.hpp"
 
@@ -30,12 +31,16 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   void add_set(const std::shared_ptr<DataSetState>& set);
   [[nodiscard]] std::vector<std::uint64_t> list_origin_ids();
   // For a durable set that the job was given or has committed. A drain hands it over even if it is not open.
-  void remember_set(const DataSetState& set, std::shared_ptr<const SetRecord> record);
+  void remember_set(const DataSetState& set, std::shared_ptr<const SetRecord> record) {
+    durable_sets_.add_set(set, std::move(record));
+  }
   // Those below `directory`.
-  void forget_sets(const std::filesystem::path& directory);
-  [[nodiscard]] bool has_known_sets() { return !list_sets().empty() || !durable_sets_.empty(); }
+  void forget_sets(const std::filesystem::path& directory) { durable_sets_.forget_sets(directory); }
+  [[nodiscard]] bool has_known_sets() { return !list_sets().empty() || !durable_sets_.get_entries().empty(); }
+  // True if this process has had or received a set, even one that is now removed.
+  [[nodiscard]] bool has_had_sets() const noexcept { return set_signal_.has_value(); }
   // The open sets, and a new state for each remembered one that is not open.
-  [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets();
+  [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets(bool includes_received);
 
   // Collective: a run, after an election if the epoch is new. `function` must call locate_sets() before it reads a set,
   // and before it returns. Its backups go to the deputy's `on_backup`.
@@ -59,6 +64,8 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   // The rest is for a run. This one is collective: once in each epoch it finds the copies of all sets, recomputes what
   // it can, and starts to replace lost copies.
   void locate_sets(const LeaderContext& context);
+  // Collective: each leader receives the durable sets that only others know.
+  void share_sets(const LeaderContext& context);
   // Collective: sets the placement of `sets`. Returns the ids of the recomputable ones that lack a partition.
   std::vector<std::uint64_t> locate_copies(const LeaderContext& context,
                                            std::span<const std::shared_ptr<DataSetState>> sets);
@@ -75,12 +82,6 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
 
     static auto get_fields(auto& self) { return std::tie(self.partition_count, self.copies); }
   };
-  struct DurableSet {
-    SetOptions options;
-    std::shared_ptr<const SetRecord> record;
-    std::shared_ptr<const std::atomic<bool>> is_removed;
-    DataSetCopies copies{};  // On a leader: when the set was last located.
-  };
   struct RunResult;
 
   // The open ones. It also forgets those that were removed.
@@ -90,15 +91,17 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   [[nodiscard]] std::vector<SharedPlacement> list_new_placements() const;
   void apply_received_placement(DataSetState& set);
   void recompute_set(const LeaderContext& context, std::uint64_t set_id);
-  // On a leader: tells the agent how many copies the known sets have. `located_sets` have current placements.
-  void publish_copies(std::span<const std::shared_ptr<DataSetState>> located_sets);
+  // On a leader. `located_sets` have current placements. Returns the fewest copies of any of them.
+  std::uint16_t record_copies(std::span<const std::shared_ptr<DataSetState>> located_sets);
+  // On a leader: tells the agent how many copies the known sets have. `min_count` is the result of record_copies().
+  void publish_copies(std::uint16_t min_count);
 
   std::uint64_t process_id_ = generate_random_id();
   std::shared_ptr<SetHistory> set_history_ = std::make_shared<SetHistory>();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
-  std::vector<std::weak_ptr<DataSetState>> sets_;     // In the order of their commits.
-  std::map<std::uint64_t, DurableSet> durable_sets_;  // By id.
+  std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
+  DurableSets durable_sets_;
   std::shared_ptr<LoopReporter> reporter_;
   int output_copy_count_ = 0;
   int handed_over_host_count_ = 0;              // Since the hosts have last changed.

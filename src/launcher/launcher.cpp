@@ -272,6 +272,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
+       .subgroup_set_flag = &memories_[index].get_subgroup_set_flag(),
        .launch_command = command_.arguments},
       command_,
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});

@@ -1,6 +1,7 @@
 // The parameters and timers of one host's part in the formation of one communicator.
 #pragma once
 
+#include <atomic>
 #include <bit>
 #include <functional>
 #include <memory>
@@ -33,7 +34,7 @@ struct FormationOptions {
     return std::make_shared<const Membership>(std::move(membership));
   };
 
-  // The next seven apply to the job's communicator only.
+  // The next eight apply to the job's communicator only.
   DurableState durable_state;     // The last that an earlier agent of this host passed to store_state.
   std::uint64_t launcher_id = 0;  // Random, and equal for all agents that one launcher starts for this host.
   bool force_new_job = false;
@@ -43,6 +44,8 @@ struct FormationOptions {
   std::function<std::optional<bool>(const DurableState&)> store_state;
   // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
   std::function<std::optional<bool>(bool should_wait)> finish_store;
+  // Null, or a flag that outlives the agent: a rank of this host has had a data set of a subgroup.
+  std::atomic<bool>* subgroup_set_flag = nullptr;
   // Begins to find out which of these disks of the host are gone. It abandons any earlier check.
   std::function<void(Nanoseconds now, std::vector<std::uint64_t> disk_ids)> begin_disk_check;
   // Returns those disks, once, or nullopt while the check runs.

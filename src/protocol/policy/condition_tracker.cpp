@@ -75,7 +75,7 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
 void ConditionTracker::observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator) {
   const EpochDriver* const epoch = communicator.get_epoch();
   has_had_subgroup_ |= condition_.is_draining && communicator_id != 0 && epoch != nullptr && !epoch->get_decision();
-  if (communicator_id != 0 && epoch != nullptr) release_.observe_subgroup(*epoch);
+  if (communicator_id != 0 && epoch != nullptr) release_.observe_subgroup(*epoch, condition_.is_draining);
   const Membership* const membership =
       epoch != nullptr ? communicator.get_epoch_membership() : communicator.get_formation().get_membership().get();
   if (membership == nullptr || membership->get_job_epoch_id() != epoch_id_) return;

@@ -11,7 +11,7 @@ namespace rankscan::protocol {
 class ConditionTracker {
  public:
   // `options` are those of the job's communicator, and outlive this object.
-  explicit ConditionTracker(const FormationOptions& options) : options_(options) {}
+  explicit ConditionTracker(const FormationOptions& options) : options_(options), release_(options.subgroup_set_flag) {}
 
   void request_drain(Nanoseconds now);
   void request_stop(Nanoseconds now);

@@ -8,12 +8,15 @@ bool is_true_on_any_host(const PollResult& poll_result, bool HostCondition::*fla
                              [flag](const HostResponse* response) { return response->state.condition.*flag; });
 }
 
+// Each count covers all hosts, so a host whose leader has restarted need not have one. Returns 0 if no host has one.
 int find_min_copy_count(const PollResult& poll_result) {
-  int copy_count = UINT16_MAX;
+  std::optional<int> copy_count;
   for (const HostResponse* response : poll_result.hosts) {
-    copy_count = std::min<int>(copy_count, response->state.condition.release.min_copy_count);
+    const HostRelease& release = response->state.condition.release;
+    if (!release.has_counted_copies && release.min_copy_count == 0) continue;
+    copy_count = std::min<int>(copy_count.value_or(UINT16_MAX), release.min_copy_count);
   }
-  return poll_result.silent_hosts.empty() ? copy_count : 0;
+  return poll_result.silent_hosts.empty() ? copy_count.value_or(0) : 0;
 }
 
 }  // namespace

@@ -2,13 +2,20 @@
 // derives whether the job may still need this host's disk. A state machine without I/O or clocks.
 #pragma once
 
+#include <atomic>
+
 #include "protocol/membership/hosted_communicator.hpp"
 
 namespace rankscan::protocol {
 
 class ReleaseTracker {
  public:
-  void observe_subgroup(const EpochDriver& epoch);
+  // See FormationOptions::subgroup_set_flag.
+  explicit ReleaseTracker(std::atomic<bool>* subgroup_set_flag)
+      : subgroup_set_flag_(subgroup_set_flag),
+        has_subgroup_input_(subgroup_set_flag != nullptr && *subgroup_set_flag) {}
+
+  void observe_subgroup(const EpochDriver& epoch, bool is_draining);
   // The host leaves without ranks. `is_acknowledged` is true if a majority has had its request.
   void record_departure(bool is_acknowledged) { is_unreleased_ |= !is_acknowledged && !has_had_ranks_; }
   // Sets the fields of `condition` that describe the job's data, and requests a stop if the job cannot do without this
@@ -28,10 +35,13 @@ class ReleaseTracker {
   [[nodiscard]] bool is_unreleased() const { return is_unreleased_; }
 
  private:
-  bool has_subgroup_data_sets_ = false;  // The statement of the job's communicator does not cover them.
-  bool has_had_ranks_ = false;           // During the drain.
-  bool is_awaited_ = false;              // A coordinator has waited for this host's release.
-  bool was_needed_ = false;              // By the latest statement of any epoch.
+  std::atomic<bool>* subgroup_set_flag_;
+  // A subgroup's data set, or the files of its stage. The statement of the job's communicator does not cover them.
+  bool has_subgroup_input_;
+  bool are_data_sets_ignored_ = false;  // By the latest release: all ranks that knew of this host's sets have died.
+  bool has_had_ranks_ = false;          // During the drain.
+  bool is_awaited_ = false;             // A coordinator has waited for this host's release.
+  bool was_needed_ = false;             // By the latest statement of any epoch.
   bool should_repeat_request_ = false;
   bool has_idle_wait_expired_ = false;
   bool is_refused_ = false;

@@ -1,0 +1,49 @@
+// The durable sets that the job was given or has committed, open or not. A drain must hand over all of them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "context/host_release.hpp"
+#include "input/data_set_state.hpp"
+
+namespace rankscan::input {
+
+// A process that continues at a mark has no handle of the earlier sets, so it receives them from the other leaders.
+class DurableSets {
+ public:
+  struct Entry {
+    SetOptions options;  // It has no directory if the set was received, and this host has never had a handle of it.
+    std::shared_ptr<const SetRecord> record;
+    std::shared_ptr<const std::atomic<bool>> is_removed{};  // Null if the set was received.
+    std::map<int, std::string> host_directories{};          // By host id.
+    DataSetCopies copies{};                                 // On a leader: when the set was last located.
+
+    [[nodiscard]] bool is_received() const noexcept { return is_removed == nullptr; }
+  };
+
+  // It replaces an earlier handle of the same set.
+  void add_set(const DataSetState& set, std::shared_ptr<const SetRecord> record);
+  // Those below `directory`.
+  void forget_sets(const std::filesystem::path& directory);
+  void forget_removed_sets();
+  // Does nothing for an unknown `set_id`.
+  void record_copies(std::uint64_t set_id, const DataSetCopies& copies);
+  // By set id.
+  [[nodiscard]] const std::map<std::uint64_t, Entry>& get_entries() const noexcept { return entries_; }
+
+  // Collective among the leaders. Each then has the sets of all, and their copy counts for `host_set_id`.
+  void share_sets(const LeaderContext& context, std::uint64_t host_set_id);
+
+ private:
+  void forget_sets_if(const std::function<bool(const Entry&)>& is_selected);
+  // Collective. The leader with `source_index` has the set.
+  void transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index);
+
+  std::map<std::uint64_t, Entry> entries_;
+  std::set<std::uint64_t> forgotten_ids_;  // A leader that has only received a set does not see its removal.
+};
+
+}  // namespace rankscan::input

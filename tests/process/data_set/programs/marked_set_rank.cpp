@@ -1,0 +1,132 @@
+// Writes a data set, closes it, and then repeats a marked iteration until the file "gate" exists. A restarted rank
+// therefore has no handle of the set. At the end it opens the set and checks every cell.
+//
+// Its settings are the environment variables SET_NAME:
+// - COPIES: The set's copy count.
+// - SUBGROUP: A subgroup of all ranks writes the set.
+// - WORK: "stage" runs a stage in each iteration, and "subgroup" runs one on a subgroup until the gate opens.
+// The file "stages" has the effect of WORK=stage. With the file "later set", the first such stage follows a second set.
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "rankscan/rankscan.hpp"
+
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using rankscan::Communicator;
+using rankscan::TaskContext;
+using Bytes = std::vector<std::byte>;
+
+constexpr std::uint64_t kPartitionCount = 13;
+
+std::string get_text(const std::string& name) {
+  const char* const text = std::getenv(("SET_" + name).c_str());
+  return text != nullptr ? text : "";
+}
+
+int count_control_files(const std::string& name) { return fs::exists(get_text("CONTROL") + "/" + name) ? 1 : 0; }
+
+void log_run(const std::string& name, int index) {
+  std::ofstream(get_text("CONTROL") + "/tasks", std::ios::app)
+      << name + " " + std::to_string(index) + " host=" + get_text("HOST") + " pid=" + std::to_string(::getpid()) + "\n";
+}
+
+std::vector<rankscan::Task> list_tasks() {
+  std::vector<rankscan::Task> tasks(kPartitionCount);
+  for (std::size_t index = 0; index < tasks.size(); ++index) tasks[index].name = std::to_string(index);
+  return tasks;
+}
+
+void write_set(Communicator& communicator, const std::string& suffix = "") {
+  rankscan::DataSetOptions options{{.stage = "write" + suffix, .thread_count = 1}};
+  options.directory = get_text("DIRECTORY") + suffix;
+  options.step_count = 1;
+  options.partition_count = kPartitionCount;
+  options.copy_count = std::stoi(get_text("COPIES"));
+  const auto write_partition = [](rankscan::DataSetWriter& writer) {
+    const std::uint64_t partition = writer.get_context().task_index;
+    writer.append_record(0, partition, partition);
+  };
+  write_data_set(communicator, list_tasks(), write_partition, options);
+}
+
+void write_later_set(Communicator& job) {
+  write_set(job, "-later");
+  std::filesystem::remove(get_text("CONTROL") + "/later set");
+}
+
+void check_set(Communicator& job) {
+  const rankscan::DataSet set = open_data_set(job, get_text("DIRECTORY")).value();
+  const auto check_partition = [&](const TaskContext& context) {
+    rankscan::DataSetReader reader = set.make_reader({.stop_token = context.stop_token});
+    const std::uint64_t partition = context.task_index;
+    if (!std::ranges::equal(reader.read(0, partition), std::as_bytes(std::span(&partition, 1)))) {
+      throw std::runtime_error("WRONG cell");
+    }
+    return Bytes();
+  };
+  run_tasks(job, list_tasks(), check_partition, {.stage = "check"});
+}
+
+void run_subgroup_stage(Communicator& job) {
+  Communicator subgroup = job.split(0, job.rank()).value();
+  const auto wait_for_gate = [](const TaskContext& context) {
+    log_run("subgroup", 0);
+    while (count_control_files("gate") == 0 && !context.stop_token.stop_requested()) std::this_thread::sleep_for(5ms);
+    return Bytes();
+  };
+  run_tasks(subgroup, list_tasks(), wait_for_gate, {.stage = "subgroup", .thread_count = 1});
+}
+
+void run_iterations(Communicator& job, std::int64_t& iteration) {
+  for (bool is_finished = false; !is_finished; ++iteration) {
+    set_mark(job, iteration);
+    std::array file_counts{count_control_files("gate"), count_control_files("stages"),
+                           count_control_files("later set")};
+    job.all_reduce(file_counts, file_counts, rankscan::make_max_operator<int>()).throw_if_failed();
+    is_finished = file_counts[0] != 0;
+    if (get_text("WORK") == "stage" || file_counts[1] != 0) {
+      if (file_counts[2] != 0) write_later_set(job);
+      const auto run_task = [](const TaskContext&) { return std::this_thread::sleep_for(20ms), Bytes(); };
+      run_tasks(job, list_tasks(), run_task, {.stage = "work " + std::to_string(iteration), .thread_count = 1});
+      log_run("stage", job.rank());
+    } else {
+      std::this_thread::sleep_for(20ms);
+    }
+    log_run("agent", ::getppid());
+    log_run("iteration", job.rank());
+  }
+}
+
+void run_attempt(Communicator& job, std::int64_t& iteration) {
+  restore_mark(job, iteration);
+  if (get_text("WORK") == "subgroup") return run_subgroup_stage(job);
+  if (iteration == 0) {
+    std::optional<Communicator> subgroup = get_text("SUBGROUP").empty() ? std::nullopt : job.split(0, job.rank());
+    write_set(subgroup ? *subgroup : job);
+    job.barrier().throw_if_failed();
+    iteration = 1;
+  }
+  run_iterations(job, iteration);
+  check_set(job);
+}
+
+}  // namespace
+
+int main() try {
+  Communicator job = Communicator::connect();
+  std::int64_t iteration = 0;
+  run_with_recovery(job, [&] { run_attempt(job, iteration); }).throw_if_failed();
+  job.declare_job_complete();
+} catch (const std::exception& error) {
+  std::printf("failed: %s\n", error.what());
+  return EXIT_FAILURE;
+}
