@@ -29,12 +29,7 @@ bool is_valid_book_name(const BookName& name) {
          is_printable_utf8(name.account);
 }
 
-void convert_name_to_upper(std::string& name) {
-  std::ranges::transform(name, name.begin(), to_upper);
-  if (is_ascii(name) || !is_valid_utf8(name)) return;
-  // A few letters are longer in upper case, and a valid name must stay valid.
-  if (std::string upper = convert_to_upper_case(name); upper.size() <= kMaxSymbolBytes) name = std::move(upper);
-}
+void convert_name_to_upper(std::string& name) { std::ranges::transform(name, name.begin(), to_upper); }
 
 std::string describe_book(const BookName& name) {
   return fmt::format("symbol {}{}", quote_value(name.symbol),

@@ -82,13 +82,6 @@ std::string fold_unicode(const std::string& text) { return map_unicode(text, kCo
 
 std::string fold_letter_case(const std::string& text) { return map_unicode(text, UTF8PROC_CASEFOLD); }
 
-std::string convert_to_upper_case(const std::string& text) {
-  // The dotless i and the i are different letters, although both have the upper case I.
-  return map_unicode(fold_letter_case(text), 0, [](utf8proc_int32_t code_point, void*) {
-    return code_point == 0x131 ? code_point : utf8proc_toupper(code_point);
-  });
-}
-
 std::string fold_similar_letters(const std::string& text) {
   return map_unicode(compose_unicode(text), kCompatibilityFolding,
                      [](utf8proc_int32_t code_point, void*) { return utf8proc_tolower(utf8proc_toupper(code_point)); });

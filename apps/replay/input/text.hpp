@@ -68,8 +68,6 @@ inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // The same for the form NFC without letter case, in which "MÜLLER" and "Müller" are equal.
 [[nodiscard]] std::string fold_letter_case(const std::string& text);
-// The upper case of that, so that "Straße" becomes "STRASSE".
-[[nodiscard]] std::string convert_to_upper_case(const std::string& text);
 // As fold_unicode(), and also equal for the dotted and dotless i, whose case depends on the language.
 [[nodiscard]] std::string fold_similar_letters(const std::string& text);
 

@@ -44,7 +44,7 @@ std::string round_long_number(std::string_view text) {
 
 // Describes the difference between two similar names, and how to remove it.
 std::string_view describe_difference(std::string_view name, std::string_view earlier_name) {
-  if (equals_in_any_case(name, earlier_name)) {
+  if (equals_ignoring_case(name, earlier_name)) {
     return "letter case; read the CSV files with --symbol-case upper";
   }
   if (remove_inner_apostrophes(std::string(name)) == remove_inner_apostrophes(std::string(earlier_name))) {

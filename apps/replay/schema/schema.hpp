@@ -130,7 +130,7 @@ struct ColumnDeclaration {
 
 enum class SymbolCase : std::uint8_t {
   kConsistent,  // Two symbols that look alike, as "bp" and "BP" do, are an error.
-  kUpper,       // Letters are changed to upper case first.
+  kUpper,       // ASCII letters are changed to upper case first.
   kDistinct,    // Symbols are compared byte by byte.
 };
 

@@ -18,10 +18,13 @@
 | `account=B/` was ignored beside a column with A | Nothing compared them | Each row is compared, before filters | `FileListTest.APathSegmentAgreesWithItsFilesColumn` |
 | `Price (GBp)` was netted with GBP, and `Price (%)` was a price | Names lost their units | A named currency is a constant column. A name with `%` must be declared | `ColumnTest.TheUnitInAPricesNameIsUsedOrRefused` |
 | A zone in the date field was dropped, and `West Asia Standard Time` was WEST | Only the date's day was used; a first word was an abbreviation | The zone applies; such a name has no known offset | `StatedTimeTest.AZoneInTheDateOrInSeveralWordsIsNotMisread` |
-| `--symbol-case upper` refused `Müller` beside `MÜLLER` | It changed only ASCII letters | It uses utf8proc. A book that was `MüLLER` is renamed, also in the opening file | `SymbolCase.UpperMergesNamesOfAnyScriptInAllKindsOfFiles` |
 | The export left a formula after a line break | Only `;` began a cell | Line breaks do too | `CsvTextTest.*` |
 
 **Rejected.** Refusing each row whose digits have two readings would refuse real Unix timestamps at random from 2033 to 2036. Taking every unknown word of
 a name as a zone would make `Fill time` and `Deal time` incomparable, so outside brackets only listed names count.
 
-**Limits.** A real time on 1970-01-01 is still a time of day, because databases write those so.
+**Limits.** A real time on 1970-01-01 is still a time of day, because databases write those so. `--symbol-case upper` changes only ASCII letters, because stored runs and converted files
+have those names; `Müller` beside `MÜLLER` is refused.
+
+Converting the letters of all scripts was tried and undone: a model tester could then neither resume a run of release 0.4.0 with the account `MüLLER` nor replay its converted file,
+and a run's identity has those names. The refusal has the test `KnownIssueSymbolCase.UpperMergesNamesOfAnyScript`.
