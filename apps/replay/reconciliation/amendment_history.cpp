@@ -74,12 +74,18 @@ void AmendmentHistory::add_history(const AmendmentHistory& other) {
     last_original_time = other.last_original_time;
     last_original_source = other.last_original_source;
   }
+  if (other.first_crossing_time.has_value() &&
+      (!first_crossing_time.has_value() || other.first_crossing_time.nanoseconds < first_crossing_time.nanoseconds)) {
+    first_crossing_time = other.first_crossing_time;
+    first_crossing_source = other.first_crossing_source;
+  }
 }
 
 void AmendmentHistory::shift_source_files(std::uint32_t offset) noexcept {
   for (BookedReversal& reversal : booked_reversals) reversal.source.file_index += offset;
   if (least_untimed_reversal) least_untimed_reversal->source.file_index += offset;
   if (last_original_time.has_value()) last_original_source.file_index += offset;
+  if (first_crossing_time.has_value()) first_crossing_source.file_index += offset;
 }
 
 const BookedReversal* AmendmentHistory::find_repeated_reversal(std::span<const std::uint64_t> opening_ids) const {

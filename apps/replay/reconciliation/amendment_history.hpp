@@ -39,6 +39,9 @@ struct AmendmentHistory {
   // The latest original time with a date, of the booked reversals that have a key.
   EventTime last_original_time;
   SourceRow last_original_source;
+  // The earliest original time of the booked reversals that follow an event of the whole position in the input.
+  EventTime first_crossing_time;
+  SourceRow first_crossing_source;
 
   void add_history(const AmendmentHistory& other);
   void shift_source_files(std::uint32_t offset) noexcept;
@@ -50,7 +53,8 @@ struct AmendmentHistory {
 
   static auto get_fields(auto& self) {
     return std::tie(self.row_times, self.reversal_ids, self.booked_reversals, self.least_untimed_reversal,
-                    self.last_original_time, self.last_original_source);
+                    self.last_original_time, self.last_original_source, self.first_crossing_time,
+                    self.first_crossing_source);
   }
 };
 

@@ -129,7 +129,16 @@ void BookHistory::append_position_event(const EventTime& time) noexcept {
                                                                   : time;
 }
 
+void BookHistory::add_crossing_reversals(const Reversals& later) {
+  if (!last_position_event_time.has_value() || !has_date(later.original_time)) return;
+  AmendmentHistory history;
+  history.first_crossing_time = later.original_time;
+  history.first_crossing_source = later.source;
+  add_amendments({&history, 1});
+}
+
 void BookHistory::append_range(const BookHistory& later) {
+  if (later.reversals) add_crossing_reversals(*later.reversals);
   if (later.last_position_event_time.has_value()) append_position_event(later.last_position_event_time);
   if (times.add_span(later.times)) last_time_source = later.last_time_source;
   append_values(later.get_start(), later.last_sequence_number);

@@ -112,7 +112,10 @@ struct BookHistory {
                                               const Schema& schema) const;
 
   // Both need a start without a conflict. The first leaves the hashes unchanged.
-  void append_event(const Event& event, const RangeStart& row, const SourceRow& source) noexcept {
+  void append_event(const Event& event, const RangeStart& row, const SourceRow& source) {
+    if (row.reversals != nullptr) [[unlikely]] {
+      add_crossing_reversals(*row.reversals);
+    }
     if (depends_on_position(event) || event.kind == EventKind::kFeeSettlement) [[unlikely]] {
       append_position_event(row.time.has_value() ? row.time : kUntimedEventMark);
     }
@@ -142,6 +145,7 @@ struct BookHistory {
   static auto get_fields(auto& self) { return std::tuple_cat(get_base_fields(self), get_added_fields(self)); }
 
  private:
+  void add_crossing_reversals(const Reversals& later);
   // Before `time` is added to `times`.
   void append_position_event(const EventTime& time) noexcept;
   void append_values(const RangeStart& later, std::int64_t later_last_sequence_number) noexcept {

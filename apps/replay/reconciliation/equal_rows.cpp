@@ -35,11 +35,19 @@ void check_owner_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses
   const Row first = uses.take_record().row;
   const bool has_account = !split_book_name(layout.books.get_names()[first.event.book]).account.empty();
   std::map<std::int64_t, TimedRow> rows_by_time{{first.time.nanoseconds, {first.time, first.source}}};
+  // A back office may book one event for each subaccount, at slightly different times.
+  const bool needs_different_days = first.event.kind == EventKind::kSplit ||
+                                    layout.schema.declares_role(Role::kIgnore) ||
+                                    layout.schema.declares_role(Role::kKeep);
+  const auto may_be_same_event = [&](const EventTime& left, const EventTime& right) {
+    return may_be_same_time(left, right) ||
+           (needs_different_days && (!has_date(left) || get_local_day(left) == get_local_day(right)));
+  };
   const auto find_equal_time = [&](const Row& row) -> const SourceRow* {
-    if (!has_account || may_be_same_time(first.time, row.time)) return &first.source;
+    if (!has_account || may_be_same_event(first.time, row.time)) return &first.source;
     const auto next = rows_by_time.lower_bound(row.time.nanoseconds);
     for (const auto entry : {next, next == rows_by_time.begin() ? rows_by_time.end() : std::prev(next)}) {
-      if (entry != rows_by_time.end() && may_be_same_time(entry->second.time, row.time)) return &entry->second.source;
+      if (entry != rows_by_time.end() && may_be_same_event(entry->second.time, row.time)) return &entry->second.source;
     }
     rows_by_time.try_emplace(row.time.nanoseconds, TimedRow{row.time, row.source});
     return nullptr;

@@ -51,7 +51,7 @@ EventTime get_reversal_time(const PackedBatch& rows, std::uint32_t row) {
   return time == rows.find_amendment(row)->original_time ? EventTime() : time;
 }
 
-// `is_booked` is false if the reversal has removed its trade.
+// `is_booked` is false if the reversal has removed its trade, or is a skipped duplicate.
 AmendmentHistory summarize_reversal(const NumberedBlock& block, const PackedBatch& rows, std::uint32_t row,
                                     bool is_booked) {
   const Amendment& amendment = *rows.find_amendment(row);
@@ -60,7 +60,7 @@ AmendmentHistory summarize_reversal(const NumberedBlock& block, const PackedBatc
                                 block.get_source_row(rows, row)};
   const bool has_key = !amendment.referenced_key.empty();
   AmendmentHistory history;
-  if (!is_booked && has_date(rows.get_time(row))) history.row_times.add_time(rows.get_time(row));
+  if (!is_booked && has_date(time)) history.row_times.add_time(time);
   // Equal trades without keys may be reversed at different times.
   if (!has_key && has_date(time)) return history;
   history.reversal_ids = {reversal.id};
@@ -443,7 +443,9 @@ FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& b
     if (!rows.is_hidden(row)) result.special_rows.push_back(row);
     if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
     if (row != edited_row) continue;
-    if (edits[0].kind != RowEdit::Kind::kRemove) {
+    if (edits[0].kind == RowEdit::Kind::kRemoveMisdated) {
+      result.special_rows.pop_back();
+    } else if (edits[0].kind != RowEdit::Kind::kRemove) {
       result.edited_events.push_back(
           {result.event_rows.size(), edits[0].replacement.empty() ? nullptr : edits[0].replacement.data()});
       result.event_rows.push_back(row);

@@ -435,7 +435,12 @@ class KeyJoin {
     if (state.latest.action == RowAction::kCorrect) {
       output_.add_edit({state.trade.index, RowEdit::Kind::kReplace, {std::move(state.latest)}});
     } else if (state.is_cancelled()) {
-      remove_row(state.trade);
+      const EventTime& trade_time = state.trade.time;
+      const EventTime& cancellation_time = state.latest.time;
+      const bool is_misdated = has_date(trade_time) && has_date(cancellation_time) &&
+                               compare_times(trade_time, cancellation_time) == TimeRelation::kLater &&
+                               get_local_day(trade_time) > get_local_day(cancellation_time);
+      output_.add_edit({state.trade.index, is_misdated ? RowEdit::Kind::kRemoveMisdated : RowEdit::Kind::kRemove});
     }
   }
 

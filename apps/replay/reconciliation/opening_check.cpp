@@ -207,6 +207,19 @@ class OpeningChecker {
                                  relation == TimeRelation::kEqual && first_time.nanoseconds == last_time.nanoseconds;
       if (relation != TimeRelation::kLater && !is_next_batch) refuse_overlap(book, first_time, false);
     }
+    // With RowOrder::kFile, an event applies to all trades of the opening book, even if its time is earlier than
+    // theirs.
+    if (const EventTime& time = amendments.first_crossing_time; time.has_value()) {
+      const TimeRelation relation = compare_times(time, last_time);
+      if (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) {
+        refuse_row(
+            amendments.first_crossing_source,
+            fmt::format("the reversal of a trade in {} follows a split, dividend, financing event, close-out or fee "
+                        "settlement that applies to the opening book's trades until {}; put the reversal before "
+                        "that event, or replay both nights together",
+                        describe_input_book(book), format_time(last_time)));
+      }
+    }
     if (amendments.last_original_time.has_value() &&
         compare_deliveries(amendments.last_original_time, last_time) == TimeRelation::kLater) {
       refuse_row(

@@ -61,6 +61,8 @@ struct RowEdit {
     kRemove,
     kReplace,  // By the values of `replacement`. The row keeps its key, its time and its index.
     kReverse,  // The row is a cancellation that books the opposite trade.
+    // The trade is dated after its own cancellation, so its time is wrong and must not become the book's last.
+    kRemoveMisdated,
   };
 
   std::uint64_t row_index = 0;

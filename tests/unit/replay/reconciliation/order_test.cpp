@@ -157,6 +157,21 @@ TEST(BookValues, EqualEventsOfAnAccountNeedDifferentTimes) {
   }
 }
 
+TEST(BookValues, EqualEventsOfTwoSubaccountsNeedDifferentDays) {
+  for (const Role role : {Role::kIgnore, Role::kKeep}) {
+    Schema schema;
+    schema.declare_column("part", role);
+    for (const char* const event : {"split,2,", "dividend,,2"}) {
+      const auto make_text = [&](int day) {
+        return fmt::format("account,part,{0}X,a,2031-03-14 10:00:00.001,A,{1}\nX,b,2031-03-{2} 10:00:00.002,A,{1}\n",
+                           kHeader, event, day);
+      };
+      expect_refusal({make_text(14)}, "line 3: .*whole position.*--single-owner", schema);
+      EXPECT_EQ(convert_events({make_text(15)}, schema).size(), 2);
+    }
+  }
+}
+
 TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfAnUndatedEvent) {
   Schema schema;
   schema.declare_column("client", Role::kIgnore);

@@ -56,6 +56,33 @@ TEST(SuccessiveNights, AReversalDoesNotCrossAnEventThatWasAppliedLate) {
   }
 }
 
+TEST(SuccessiveNights, AReversalDoesNotCrossAnEventOfItsOwnLateBatch) {
+  const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,100,5", "2,N,@13 11:00,,A,buy,1,5"});
+  const std::string split = "3,N,@13 09:00,,A,split,2,";
+  const std::string reversal = "1,R,@13 12:00,@13 10:00,A,buy,100,5";
+  expect_refused_rows(closing, {split, reversal}, "line 3: .*follows a split.*until 2031-03-13T11:00", kFileOrder);
+  EXPECT_THAT(
+      [&] {
+        replay_night(closing, {make_file({split}), make_file({reversal})}, kFileOrder);
+      },
+      is_refused_with("line 2: .*follows a split"));
+  EXPECT_EQ(get_first_position(replay_rows(closing, {reversal, split}, kFileOrder)), 2);
+}
+
+TEST(SuccessiveNights, ASkippedDuplicateOfAReversalIsNoOverlap) {
+  const std::string closing = replay_rows("", {"1,N,@13 10:00,,A,buy,100,5", "2,N,@13 11:00,,A,buy,1,5"});
+  const std::string trade = "3,N,@14 10:00,,A,buy,7,5";
+  const std::string reversal = "1,R,@13 10:00,@13 10:00,A,buy,100,5";
+  const std::vector texts{make_file({trade, reversal}), make_file({trade, reversal, "4,N,@14 12:00,,A,buy,2,5"})};
+  EXPECT_EQ(get_first_position(replay_night(closing, texts, with_policy(DuplicatePolicy::kSkip, kSchema))), 10);
+}
+
+TEST(SuccessiveNights, ATradeDatedAfterItsCancellationDoesNotSetTheLastTime) {
+  const std::string closing =
+      replay_rows("", {"1,N,@13 10:00,,A,buy,100,5", "2,N,2041-03-13 12:00,,A,buy,7,5", "2,X,@13 12:01,,A,buy,7,5"});
+  EXPECT_EQ(get_first_position(replay_rows(closing, {"3,N,@14 10:00,,A,buy,1,5"})), 101);
+}
+
 TEST(SuccessiveNights, TheOrderOfTheFileDoesNotAdmitTheLastEventAgain) {
   const std::string closing = replay_rows("", {"1,N,@13 15:00,,A,buy,100,5", "2,N,@13 16:00,,A,split,2,"});
   expect_refused_rows(closing, {"0,N,@13 10:00,,A,buy,1,5", "2,N,@13 16:00,,A,split,2,", "3,N,@13 17:00,,A,buy,1,5"},
