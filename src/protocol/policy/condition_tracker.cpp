@@ -64,7 +64,11 @@ void ConditionTracker::record_message(const FormationMessage& message, const For
 
 void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance& performance,
                                            const HostedCommunicator& job) {
-  if (!condition_.is_epoch_running || action_ != JobAction::kNone) return;
+  // A drain may wait for a stage that needs an idle host. That request is also withdrawn during the drain.
+  const bool may_need_hosts = has_signal(job, LoopSignal::kNeedsIdleHosts) ||
+                              (condition_.speed.move_request && condition_.speed.move_request->is_required);
+  const bool may_request = action_ == JobAction::kNone || (action_ == JobAction::kDrain && may_need_hosts);
+  if (!condition_.is_epoch_running || !may_request) return;
   requester_.observe_performance(now, performance,
                                  {has_signal(job, LoopSignal::kRecoverable), has_signal(job, LoopSignal::kInStage),
                                   has_signal(job, LoopSignal::kNeedsIdleHosts)});
@@ -186,6 +190,9 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
     should_fail_epochs_ = true;
   } else if (drain_time_ == kNever || epoch == nullptr) {
     should_fail_epochs_ = false;
+  } else if (directive.is_move_required) {
+    // The ranks take the directive for the drain, and continue the stage that needs the draining host.
+    should_fail_epochs_ = has_signal(job, LoopSignal::kRecoverable);
   } else if (directive.is_release_pending && directive.evicted_host_ids.empty()) {
     // A stage or a loop that has not begun to answer does so at the start of the next epoch.
     should_fail_epochs_ = condition_.is_draining && condition_.is_in_loop && !release_.should_repeat_request() &&

@@ -118,13 +118,14 @@ struct JobDirective {
   bool is_release_pending = false;     // The draining hosts keep their ranks until those have released them.
   bool needs_draining_hosts = false;   // With kStop: they have the last copy of some output.
   bool may_need_idle_hosts = false;    // An idle host is draining, and may have input that no other host has.
+  bool is_move_required = false;  // With is_release_pending: the ranks wait for an idle host, which gets ranks first.
 
   bool operator==(const JobDirective&) const = default;
   static auto get_fields(auto& self) {
     return std::tuple_cat(
         std::tie(self.action),
         std::tuple(pack_flags(self.should_probe_links, self.is_recovery_abandoned, self.is_release_pending,
-                              self.needs_draining_hosts, self.may_need_idle_hosts),
+                              self.needs_draining_hosts, self.may_need_idle_hosts, self.is_move_required),
                    Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
   }
 };

@@ -58,6 +58,19 @@ void retain_idle_hosts(const PollResult& poll_result, JobDirective& directive) {
   directive.draining_host_ids = normalize_indices(directive.draining_host_ids);
 }
 
+// The stage that must end before a release may wait for an idle host. The draining hosts keep ranks.
+std::optional<Membership> build_required_move(const Membership& current, const PolicyState& state,
+                                              const PollResult& poll_result) {
+  const auto requires_move = [](const HostResponse* response) {
+    const std::optional<MoveRequest>& request = response->state.condition.speed.move_request;
+    return request && request->is_required;
+  };
+  if (std::ranges::none_of(poll_result.hosts, requires_move)) return std::nullopt;
+  std::optional<Membership> placement = rebalance_ranks(current, state, poll_result);
+  const auto keeps_ranks = [&](const Peer& peer) { return placement->find_host(peer.host_id).has_value(); };
+  return placement && std::ranges::all_of(current.hosts, keeps_ranks) ? placement : std::nullopt;
+}
+
 // Without --takeover-after, only a --start-timeout asks for a move, and that option sets needs_node_majority.
 bool is_move_unrequested(const Membership& current, const PollResult& poll_result) {
   const JobSettings& settings = current.settings;
@@ -217,6 +230,10 @@ bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision&
   std::optional<Membership> placement = evict_failed_disks(membership_, state_, poll_result);
   if (!placement && may_choose) placement = evict_slow_hosts(membership_, state_, poll_result);
   if (!placement && may_choose) placement = rebalance_ranks(membership_, state_, poll_result);
+  if (!placement && stop_time_ == kNever && decision.directive.is_release_pending) {
+    placement = build_required_move(membership_, state_, poll_result);
+    decision.directive.is_move_required = placement.has_value();
+  }
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) {
     decision.directive.evicted_host_ids.push_back(eviction.host_id);

@@ -119,6 +119,24 @@ TEST_F(DrainJob, TheJobStopsIfItNeedsAFileOfTheHostForLongerThanTheGracePeriodAl
   wait_for_job(kDrainedStatus);
 }
 
+// The stage needs the files of both hosts, so host 3 can be released only after host 4 has got ranks again.
+TEST_F(DrainJob, AReturnedHostGetsRanksWhileADrainWaitsForTheStage) {
+  for (int host = 0; host < kHostCount; ++host) std::filesystem::remove_all(get_directory(host).parent_path());
+  program_ = "data_set_rank";
+  settings_["FILE_HOSTS"] = "5";
+  timeout_options_ = "--timeout 1s --takeover-after 1s --recover-timeout 40s";
+  options_ = "--grace-period 60s";
+  start_job_until_gate(5, "parse", 10);
+  ::kill(hosts_.at(3)->get_pid(), SIGTERM);
+  signal_host(4, SIGSTOP);
+  wait_for_message(0, "takeover");
+  signal_host(4, SIGCONT);
+  wait_for_message(4, "spare");
+  open_gate();
+  EXPECT_THAT(wait_for_host(3).standard_error, HasSubstr("has drained"));
+  expect_success();
+}
+
 // The job of five hosts starts without host 3, which has the only copy of what host 0 had.
 TEST_F(DrainJob, AHostHandsOverASetThatIsStillBeingOpened) {
   std::filesystem::rename(get_directory(0).parent_path(), get_directory(3).parent_path());
