@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <array>
+
 namespace rankscan::detail {
 namespace {
 
@@ -68,13 +70,15 @@ void PositionTracker::record_recovery(bool is_in_loop, bool has_new_process) {
       if (!is_in_loop) origin_.family->unknown_thread = unknown_thread_ = std::this_thread::get_id();
     }
   }
-  // A new process has these counts too. Only the first block's retry is certain to begin where that process does.
-  const bool is_at_start = is_job() && position_.loop_count == 0 && (position_.flags & ProgramPosition::kHasMark) == 0;
+  // A new process has these counts too. Only the first block's retry can begin where that process does, which
+  // record_first_call() verifies.
   if (call_count_ != 0) {
     position_.flags &= ~ProgramPosition::kAfterFirstFailure;
-  } else if (is_at_start && (!is_block_retry_ || block_count_ != 0 || origin_.family->has_subgroup)) {
+  } else if (is_at_start() && (!is_block_retry_ || block_count_ != 0 || origin_.family->has_subgroup)) {
     position_.flags |= ProgramPosition::kAfterFirstFailure;
   }
+  is_before_first_call_ = call_count_ == 0;
+  if (!is_in_loop) add_provisional_progress();
   if (permanent_failure_count_ != 0) position_.flags |= ProgramPosition::kAfterPermanentFailure;
   position_.call_count = call_count_;
   position_.block_count = block_count_;
@@ -83,11 +87,35 @@ void PositionTracker::record_recovery(bool is_in_loop, bool has_new_process) {
   if ((position_.flags & ProgramPosition::kInLoop) == 0) subgroup_origin_.position = position_;
 
   started_sequence_ = uncounted_sequence_ = recovery_sequence_ = 0;
+  succeeded_sequence_ = provisional_sequence_ = returned_failure_sequence_ = 0;
   epoch_state_ = EpochState::kRunning;
   has_failed_call_ = is_block_retry_ = false;
   pending_marks_.clear();
   candidate_mark_.reset();
   record_named_position();
+}
+
+// A provisional value can succeed on some ranks only, so the ranks can get an epoch's failure at different calls.
+void PositionTracker::add_provisional_progress() {
+  const std::uint64_t first_failed_sequence = std::max(succeeded_sequence_, uncounted_sequence_) + 1;
+  if (provisional_sequence_ < first_failed_sequence) return;
+  // A rank that has not read that value retries the same call.
+  if (provisional_sequence_ == first_failed_sequence && returned_failure_sequence_ == first_failed_sequence) return;
+  const std::array sequences{provisional_sequence_, returned_failure_sequence_};
+  provisional_hash_ = XXH3_64bits_withSeed(sequences.data(), sizeof sequences, provisional_hash_);
+  position_.flags |= ProgramPosition::kAfterProvisionalValue;
+}
+
+void PositionTracker::record_first_call(std::optional<std::uint64_t> hash) {
+  is_before_first_call_ = false;
+  if (!std::exchange(has_first_call_, true)) {
+    first_call_hash_ = hash;
+  } else if (!hash || hash != first_call_hash_) {
+    has_changed_first_call_ = true;
+  }
+  if (!has_changed_first_call_ || restart_count_ == 0) return;
+  position_.flags |= ProgramPosition::kAfterFirstFailure;
+  update_hash();
 }
 
 // The job's exchanges, and those of the communicator whose position is unknown, are the way to a known one.
@@ -169,6 +197,7 @@ void PositionTracker::reset_counts() {
   position_.call_count = call_count_ = 0;
   position_.block_count = block_count_ = 0;
   permanent_failure_count_ = program_recovery_count_ = 0;
+  provisional_hash_ = 0;
   record_named_position();
   update_hash();
 }
@@ -183,7 +212,7 @@ void PositionTracker::record_agreement() {
 }
 
 void PositionTracker::update_hash() {
-  std::uint64_t salt = std::uint64_t{permanent_failure_count_} << 32U;
+  std::uint64_t salt = (std::uint64_t{permanent_failure_count_} << 32U) + provisional_hash_;
   if ((position_.flags & ProgramPosition::kUnknown) != 0) {
     salt = rank_;
   } else if ((position_.flags & ProgramPosition::kAfterFirstFailure) != 0) {

@@ -1,6 +1,7 @@
 // One rank's position on one communicator, and the marks to which it can return.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -84,15 +85,27 @@ class PositionTracker {
   }
   // `has_all_ranks` is true if the success proves that every rank has entered the call.
   void record_success(std::uint64_t sequence, bool has_all_ranks) {
+    succeeded_sequence_ = std::max(succeeded_sequence_, sequence);
     if (!is_in_exchange_ && sequence > uncounted_sequence_) ++call_count_;
     if (candidate_mark_ || !pending_marks_.empty()) stabilize_marks(sequence, has_all_ranks);
   }
   void record_failure(std::uint64_t sequence, const Status& failure);
   // The program has got the failure of a call. A request that is only destroyed, or ended by recover(), gives it none.
-  void record_returned_failure(bool is_provisional = false) {
-    if (epoch_state_ == EpochState::kFailed || (is_provisional && epoch_state_ == EpochState::kRunning))
+  void record_returned_failure(std::uint64_t sequence, bool is_provisional = false) {
+    if (epoch_state_ == EpochState::kFailed || (is_provisional && epoch_state_ == EpochState::kRunning)) {
       epoch_state_ = EpochState::kFailureReturned;
+      returned_failure_sequence_ = sequence;
+    }
   }
+  void record_provisional_value(std::uint64_t sequence) {
+    provisional_sequence_ = std::max(provisional_sequence_, sequence);
+  }
+  // True if the next call is the program's first one, or must be a retry of that one.
+  [[nodiscard]] bool needs_first_call() const {
+    return is_before_first_call_ && call_count_ == 0 && !is_in_exchange_ && is_at_start();
+  }
+  // Precedes get_call_position(). A call without a `hash` of its signature and input equals no other.
+  void record_first_call(std::optional<std::uint64_t> hash);
   // This rank stops its work. Its next call fails, but only to inform the other ranks.
   void record_abandonment();
   void record_attempt_start() { record_named_position(); }
@@ -169,6 +182,10 @@ class PositionTracker {
   [[nodiscard]] ProgramPosition get_position_in_unknown_family() const;
   void release_unknown_thread();
   [[nodiscard]] bool is_job() const { return origin_.failure_flags.empty(); }
+  [[nodiscard]] bool is_at_start() const {
+    return is_job() && position_.loop_count == 0 && (position_.flags & ProgramPosition::kHasMark) == 0;
+  }
+  void add_provisional_progress();
   void update_hash();
 
   ProgramPosition position_;
@@ -178,13 +195,21 @@ class PositionTracker {
   std::uint32_t block_count_ = 0;
   std::uint32_t permanent_failure_count_ = 0;  // Of epochs, since the latest mark or loop. So is the next count.
   std::uint32_t program_recovery_count_ = 0;
+  std::uint64_t provisional_hash_ = 0;  // Likewise. See ProgramPosition::kAfterProvisionalValue.
   std::uint64_t recovery_sequence_ = 0;
-  std::uint64_t own_call_count_ = 0;  // This communicator's part of CommunicatorFamily::call_count.
-  CallCounts named_counts_;           // At the latest named position.
+  std::uint64_t succeeded_sequence_ = 0;    // The epoch's latest successful call.
+  std::uint64_t provisional_sequence_ = 0;  // The epoch's latest call whose provisional value the program has read.
+  std::uint64_t returned_failure_sequence_ = 0;  // The call of the epoch's first failure that the program has got.
+  std::uint64_t own_call_count_ = 0;             // This communicator's part of CommunicatorFamily::call_count.
+  CallCounts named_counts_;                      // At the latest named position.
   EpochState epoch_state_ = EpochState::kRunning;
   bool has_failed_call_ = false;  // In this epoch.
   bool is_in_exchange_ = false;
   bool is_block_retry_ = false;
+  bool is_before_first_call_ = true;  // Of the process, or of a retry of the first run_with_recovery.
+  bool has_first_call_ = false;
+  bool has_changed_first_call_ = false;  // A retry has begun with another call or input.
+  std::optional<std::uint64_t> first_call_hash_;
   std::thread::id unknown_thread_;  // Set if this communicator has set that of the family.
 
   std::deque<PendingMark> pending_marks_;

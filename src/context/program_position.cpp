@@ -25,6 +25,8 @@ std::string describe_position(const ProgramPosition& position) {
   text += fmt::format(" + {} successful call{}", position.call_count, position.call_count == 1 ? "" : "s");
   if (position.block_count != 0) text += fmt::format(" + {} completed run_with_recovery", position.block_count);
   if ((position.flags & ProgramPosition::kAfterPermanentFailure) != 0) text += " + a permanent failure";
+  if ((position.flags & ProgramPosition::kAfterProvisionalValue) != 0) text += " + provisional values of failed calls";
+  if ((position.flags & ProgramPosition::kAfterGroupedCalls) != 0) text += " + short calls of a call group";
   if ((position.flags & ProgramPosition::kAfterFirstFailure) != 0) text += " + recover()";
   return text;
 }
@@ -35,8 +37,9 @@ std::string describe_position_mismatch(int first_rank, const ProgramPosition& fi
                                        const ProgramPosition& second) {
   const std::string first_text = describe_position(first);
   const std::string second_text = describe_position(second);
-  if (first_text == second_text &&
-      (first.flags & (ProgramPosition::kUnknown | ProgramPosition::kAfterFirstFailure)) == 0) {
+  constexpr std::uint16_t kSaltedFlags = ProgramPosition::kUnknown | ProgramPosition::kAfterFirstFailure |
+                                         ProgramPosition::kAfterProvisionalValue | ProgramPosition::kAfterGroupedCalls;
+  if (first_text == second_text && (first.flags & kSaltedFlags) == 0) {
     if ((first.flags & ProgramPosition::kInExchange) != 0 || (first.flags & ProgramPosition::kHasMark) == 0) {
       return fmt::format(
           "mismatched positions: ranks {} and {} have created their subgroup at different positions of its parent{}",

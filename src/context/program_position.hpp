@@ -21,6 +21,11 @@ struct ProgramPosition {
   static constexpr std::uint16_t kAfterPermanentFailure = 1U << 5;
   // With kUnknown: calls of other communicators are the reason.
   static constexpr std::uint16_t kAfterSubgroupCalls = 1U << 6;
+  // The program has read a provisional value of a call that has then failed, so it may have advanced beyond the first
+  // failed call. The hash covers the latest such call, and the call whose failure the program has got.
+  static constexpr std::uint16_t kAfterProvisionalValue = 1U << 7;
+  // Of one call only, which runs before the earlier short calls of its call group. The hash covers their number.
+  static constexpr std::uint16_t kAfterGroupedCalls = 1U << 8;
 
   std::uint64_t hash = 0;              // Of the other fields, the mark's state and a subgroup's origin.
   std::uint64_t call_count = 0;        // Successful calls from the latest mark or step loop to the latest recovery.

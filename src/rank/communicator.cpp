@@ -116,8 +116,8 @@ Status Communicator::recover() {
 [[gnu::hot]] Status Communicator::run(const Call& call) {
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
+  if (!status.ok()) state_->get_loop_state().position.record_returned_failure(pending.sequence);
   state_->release(pending);
-  if (!status.ok()) state_->get_loop_state().position.record_returned_failure();
   state_->get_epoch().rethrow_idle_exception();
   return status;
 }

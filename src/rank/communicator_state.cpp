@@ -10,6 +10,7 @@
 
 #include "job/stage_imports.hpp"
 #include "protocol/engine/call_group.hpp"
+#include "rank/call_hash.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
@@ -182,9 +183,17 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
                                                      protocol::BatchInput batch) {
+  if (loop_state_.position.needs_first_call() && call.argument_error == nullptr && loop_state_.history->may_restart())
+      [[unlikely]] {
+    loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt);
+  }
   if (may_have_local_input(call)) raise_relocation(Relocation::kForbidden);
   staging_cache_.prepare_buffer(pending.staging, call);
   pending.position = loop_state_.position.get_call_position();
+  if (grouped_call_count_ != 0) [[unlikely]] {
+    pending.position.flags |= ProgramPosition::kAfterGroupedCalls;
+    pending.position.hash += grouped_call_count_;
+  }
   epoch_->get_engine().start(pending, call, batch);
   loop_state_.position.record_start(pending.sequence);
 }
@@ -194,6 +203,7 @@ void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call&
   pending.reset(call, {}, epoch_->get_engine().get_call_count() + 1);
   pending.group = open_group_;
   open_group_->add_member(pending, rank_, rank_count_);
+  ++grouped_call_count_;
 }
 
 void CommunicatorState::end_group() {
@@ -208,6 +218,7 @@ void CommunicatorState::end_group() {
 
 void CommunicatorState::flush_group() {
   if (!open_group_) return;
+  grouped_call_count_ = 0;
   open_group_->started_calls.reserve(open_group_->fused_calls.size());
   const std::shared_ptr<protocol::CallGroup> group = std::exchange(open_group_, nullptr);
   for (protocol::FusedCall& fused : group->fused_calls) {

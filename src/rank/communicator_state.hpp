@@ -89,6 +89,7 @@ class CommunicatorState {
   PendingOutputs pending_outputs_;
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.
+  std::uint64_t grouped_call_count_ = 0;             // The members of open_group_.
   std::vector<std::unique_ptr<protocol::PendingCall>> calls_;
   std::shared_ptr<Session> session_;
   CommunicatorSpec spec_;

@@ -41,7 +41,7 @@ void detail::check_view_type(const std::type_info* view_type, const std::type_in
 [[gnu::hot]] Status Request::wait() {
   if (call_ == nullptr) return {};
   const Status& status = state_->wait(*call_);
-  if (!status.ok()) state_->get_loop_state().position.record_returned_failure();
+  if (!status.ok()) state_->get_loop_state().position.record_returned_failure(call_->sequence);
   state_->get_epoch().rethrow_idle_exception();
   return status;
 }
@@ -63,7 +63,12 @@ std::optional<Status> detail::test_without_timeout(Request& request) {
     state_->get_epoch().wait_until(*call_, protocol::Goal::kValue);
     state_->get_epoch().rethrow_idle_exception();
     Provisional value = state_->get_epoch().get_engine().read_value(*call_);
-    if (!value.status.ok()) state_->get_loop_state().position.record_returned_failure(/*is_provisional=*/true);
+    detail::PositionTracker& position = state_->get_loop_state().position;
+    if (value.status.ok()) {
+      position.record_provisional_value(call_->sequence);
+    } else {
+      position.record_returned_failure(call_->sequence, /*is_provisional=*/true);
+    }
     return value;
   }
   Provisional result{.status = wait(), .element_type = call_->call.operation.element_type};

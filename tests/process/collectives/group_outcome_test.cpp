@@ -34,5 +34,19 @@ TEST(GroupOutcome, ALongCallBetweenTwoShortOnesDoesNotSeparateThem) {
   });
 }
 
+TEST(GroupOutcome, RanksThatStartALongAndAShortCallInDifferentOrdersAreRefused) {
+  run_on_ranks("-n 4 --virtual-nodes 2 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<long>();
+    std::vector<long> first_values(communicator.rank() == 1 ? 4096 : 8, 1);
+    std::vector<long> second_values(communicator.rank() == 1 ? 8 : 4096, 100);
+    communicator.begin_group();
+    Request first = communicator.start_all_reduce(first_values, first_values, sum);
+    Request second = communicator.start_all_reduce(second_values, second_values, sum);
+    communicator.end_group();
+    EXPECT_EQ(first.wait().code(), StatusCode::kMismatch);
+    EXPECT_EQ(second.wait().code(), StatusCode::kMismatch);
+  });
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -244,7 +244,80 @@ TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndBeginAB
   });
 }
 
+// The survivors' second attempt begins with row 1, and the attempt of the new process with row 0.
+TEST_F(EqualCallCounts, ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    kill_once(job, 1);
+    std::int64_t next_row = 0;
+    const Status status = run_with_recovery(job, [&] {
+      while (next_row < 3) sum_steps(job, next_row++).throw_if_failed();
+    });
+    expect_mismatch(status, "[the start + 0 successful calls + recover()]");
+  });
+}
+
+class ProvisionalValues : public EqualCallCounts {
+ protected:
+  // Starts the deferred scan of step 0. Rank 0 reads its provisional value, and rank 1 waits for report_failure().
+  // Rank 1 starts first, so that it cannot finish the call before then.
+  Request start_first_step(Communicator& job) {
+    if (job.rank() == 0) {
+      EXPECT_TRUE(wait_until([&] { return exists(directory / "started"); }));
+    }
+    Request request = job.start_exclusive_scan(input_, prefix_, make_sum_operator<std::int64_t>(), Commit::kDeferred);
+    if (job.rank() == 0) {
+      request.wait_provisional().status.throw_if_failed();
+    } else {
+      create_directory(directory / "started");
+      EXPECT_TRUE(wait_until([&] { return exists(directory / "failed"); }));
+    }
+    return request;
+  }
+  void report_failure(const Status& failure) const {
+    EXPECT_EQ(failure.code(), StatusCode::kTimeout) << failure.message();
+    create_directory(directory / "failed");
+  }
+
+ private:
+  std::array<std::int64_t, 1> input_{};
+  std::array<std::int64_t, 1> prefix_{};
+};
+
+TEST_F(ProvisionalValues, RanksThatGetTheFailureAtDifferentCallsAreRefused) {
+  run_on_ranks("-n 2 --virtual-nodes 2 --timeout 1s --recover-timeout 60s", [&](Communicator& job) {
+    Request request = start_first_step(job);
+    report_failure(job.rank() == 0 ? sum_steps(job, 1) : request.wait_provisional().status);
+    job.recover().throw_if_failed();
+    expect_mismatch(sum_steps(job, job.rank() == 0 ? 1 : 0), "provisional values of failed calls");
+  });
+}
+
+TEST_F(ProvisionalValues, RanksThatGetTheFailureAtOneCallRetryIt) {
+  run_on_ranks("-n 2 --virtual-nodes 2 --timeout 1s --recover-timeout 60s", [&](Communicator& job) {
+    Request request = start_first_step(job);
+    std::array<std::int64_t, 1> sum{1};
+    const Request next_request =
+        job.rank() == 0 ? job.start_all_reduce(sum, sum, make_sum_operator<std::int64_t>()) : Request();
+    report_failure(job.rank() == 0 ? request.wait() : request.wait_provisional().status);
+    job.recover().throw_if_failed();
+    EXPECT_EQ(sum_steps(job, 0).message(), "");
+  });
+}
+
 using KnownIssueEqualCallCounts = EqualCallCounts;
+
+// The survivors' rows 0 and 1 are equal, so the library gets the same calls as from a block that retries row 0.
+TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCallAndMakesAnEqualOne) {
+  const Records records = run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    kill_once(job, 1);
+    const std::array<std::int64_t, 2> rows{};
+    std::size_t next_row = 0;
+    const Status status = run_with_recovery(job, [&] { sum_steps(job, rows.at(next_row++)).throw_if_failed(); });
+    print_record(status.ok() ? "accepted" : "refused");
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(1).at(0), "refused"), "accepted");
+}
 
 // The new process has omitted the loop that its predecessor has recorded as finished, and calls the next one. The
 // library gets the same calls as from a program whose only loop must repeat on_finish.
