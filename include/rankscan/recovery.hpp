@@ -33,7 +33,7 @@ class RANKSCAN_EXPORT RecoveryRequest : public std::runtime_error {
 // It ends with one further call, and succeeds only once `attempt` has returned on all ranks. `attempt` needs marks to
 // continue after a restart or a RecoveryRequest that follows one of its calls, and after a call that has succeeded on
 // some ranks only. Otherwise its next call fails with kMismatch. Returns the agreed status, or the status of a recovery
-// that failed.
+// that failed. That is kRankFailed if a subgroup has lost a member, so that the job's communicator can recover.
 RANKSCAN_EXPORT Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                                          const std::function<bool(const Status&)>& on_failure = {});
 

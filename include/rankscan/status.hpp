@@ -42,6 +42,7 @@ enum class FailureCause : std::uint8_t {
   kDeferredWait = 5,        // A mismatch, in which only some ranks waited for a deferred call.
   kRecoveryRequested = 6,   // A rank has thrown RecoveryRequest.
   kOverrun = 7,             // The functions of a step loop have exceeded the timeout in a batch of several steps.
+  kJobComplete = 8,         // No recovery can follow declare_job_complete().
 };
 
 // Returns a lower-case name such as "rank-failed".

@@ -25,3 +25,32 @@ are bounded too. Without marks it counts the calls of the attempt, because the t
 **Wrong first version.** The ranks that had got the subgroup's mismatch raised it again after the recovery.
 
 **Tests.** `RunWithRecovery.*`, `EndlessFailures` and `PositionSweep`.
+
+## A stage's error that only some ranks rethrow
+**Symptom.** The rank that rethrew it got the error, and the others `kOk`. The ends of different blocks then paired.
+
+**Cause.** A loop's error counted as agreed, so that rank left without the final exchange.
+
+**Fix.** It takes part in the exchange, and offers the loop's number. All ranks return that loop's error. `fail_call` would have changed the status, and
+failed a communicator that stays usable after a stage's error.
+
+**Test.** `RunWithRecovery.AStageErrorFailsAllRanksIfAnyRankRethrowsIt`.
+
+## A kill after `declare_job_complete()`
+**Symptom.** The survivors got `kUnavailable`, where release 0.4.0 gave `kOk`.
+
+**Cause.** The final exchange needed a recovery, which cannot follow the declaration.
+
+**Fix.** The agent refuses that recovery with the cause `kJobComplete`, which ends the block on each rank whose attempt has returned. A flag in the
+declaring process would not have reached the other ranks.
+
+**Test.** `RunWithRecovery.AKillAfterTheDeclarationOfCompletionFailsNoSurvivor`.
+
+## A subgroup's block inside the job's
+**Symptom.** A host's pause failed the job permanently, where release 0.4.0 waited.
+
+**Cause.** A subgroup's `recover()` now gives up on a silent host with `kUnavailable`. Only loops converted that to a transient failure.
+
+**Fix.** Loops and blocks share `resolve_subgroup_failure`.
+
+**Test.** `RunWithRecovery.TheJobsBlockRecoversIfASubgroupsBlockLosesAMember`.

@@ -39,6 +39,7 @@ PositionSummary merge_summaries(const PositionSummary& lower, const PositionSumm
           merge_ranges(lower.block_logs, upper.block_logs),
           merge_ranges(lower.connections, upper.connections),
           std::max(lower.finished_block_count, upper.finished_block_count),
+          std::max(lower.failed_loop_number, upper.failed_loop_number),
           lower.has_visible_loop_end | upper.has_visible_loop_end,
           lower.has_undelivered_loop | upper.has_undelivered_loop};
 }

@@ -67,6 +67,7 @@ struct PositionSummary {
   OfferRange<LoopEntryOffer> block_logs{};    // The ResultLog of a rank of `block_ends`.
   OfferRange<ValueOffer> connections{};
   std::uint64_t finished_block_count = 0;  // The greatest ResultLog::get_finished_block_count().
+  std::uint64_t failed_loop_number = 0;    // The latest loop, from 1, whose error has ended the attempt of a rank.
   // The program of a process that has since died may have learned that the latest loop of the others has finished.
   std::uint64_t has_visible_loop_end = 0;
   std::uint64_t has_undelivered_loop = 0;  // A rank of `loops` lacks LoopEntry::is_delivered().

@@ -19,13 +19,14 @@
 namespace rankscan {
 namespace {
 
-bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
+// Returns the number, from 1, of a loop or stage that has ended with `failure`, or 0.
+std::uint64_t find_failed_loop(Communicator& communicator, const Status& failure) {
   const loop::ResultLog& log = loop::get_result_log(communicator);
   for (std::uint64_t index = log.get_first_index(); index < log.get_end_index(); ++index) {
     const loop::LoopOutcome& outcome = log.get_outcome(index);
-    if (outcome.code == failure.code() && outcome.message == failure.message()) return true;
+    if (outcome.code == failure.code() && outcome.message == failure.message()) return index + 1;
   }
-  return false;
+  return 0;
 }
 
 // An exception causes one if it destroys a deferred request, or one of an open call group, on some ranks only. That of
@@ -60,14 +61,17 @@ class Block {
         is_first_in_epoch_(!state_.position.has_started_call()) {}
 
   // An attempt that has returned is repeated only if another rank repeats its own.
-  void run_attempt() {
+  [[nodiscard]] Status run_attempt() {
     while (true) {
       if (!return_epoch_) call_attempt();
       const bool may_repeat = has_made_call_ && return_epoch_ && *return_epoch_ != communicator_.get_recovery_count();
-      if (loop::agree_on_block_end(communicator_, may_repeat)) return;
+      if (auto status = loop::agree_on_block_end(communicator_, may_repeat, failed_loop_number_)) return *status;
       return_epoch_.reset();
     }
   }
+
+  // The latest attempt has returned without ignoring a failed call.
+  [[nodiscard]] bool has_succeeded() const { return has_succeeded_; }
 
   // Throws std::runtime_error after too many failures without progress.
   void prepare_retry(const Status& failure) {
@@ -99,11 +103,26 @@ class Block {
     first_loop_count_ = position.get_position().loop_count;
     const std::uint64_t other_call_count = position.get_other_call_count();
     position.record_attempt_start();
-    attempt_();
+    failed_loop_number_ = 0;
+    has_succeeded_ = false;
+    try {
+      attempt_();
+    } catch (const Error& error) {
+      // All ranks have got a loop's error, but some may have caught it. They wait at the block's end.
+      const Status& failure = error.status();
+      if (position.has_failed_call() || failure.ok() || failure.code() == StatusCode::kUnavailable ||
+          loop::resolve_recovery_request(failure).is_transient()) {
+        throw;
+      }
+      failed_loop_number_ = find_failed_loop(communicator_, failure);
+      if (failed_loop_number_ == 0) throw;
+    }
     has_used_subgroup_ = position.get_other_call_count() != other_call_count;
     has_made_call_ = get_latest_call() != previous_call;
     // The attempt has ignored a failure, which the next call returns again.
-    if (!has_made_call_ || !position.has_failed_call()) return_epoch_ = communicator_.get_recovery_count();
+    if (has_made_call_ && position.has_failed_call()) return;
+    return_epoch_ = communicator_.get_recovery_count();
+    has_succeeded_ = failed_loop_number_ == 0;
   }
 
   // Without marks, an attempt may repeat the calls of earlier ones, so only its own count.
@@ -120,9 +139,11 @@ class Block {
   const std::function<void()>& attempt_;
   bool is_first_in_epoch_;
   bool has_repeating_rank_ = false;
+  bool has_succeeded_ = false;
   bool has_made_call_ = false;                 // In the latest attempt that has returned.
   bool has_used_subgroup_ = false;             // Likewise.
   std::optional<std::uint64_t> return_epoch_;  // The recovery count at that return, unless it must be repeated.
+  std::uint64_t failed_loop_number_ = 0;       // The loop whose error has ended the latest attempt, or 0.
   std::uint64_t first_call_count_ = 0;         // At the start of the latest attempt, like the next count.
   std::uint64_t first_loop_count_ = 0;
   std::uint64_t restart_count_ = 0;        // At the latest failure.
@@ -141,11 +162,15 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     return true;
   };
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
+  Status block_status;
   Status status = loop::run_attempts(
-      communicator, [&] { block.run_attempt(); }, handle_failure,
-      std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+      communicator, [&] { block_status = block.run_attempt(); }, handle_failure,
+      [&](const Status& failure) { return find_failed_loop(communicator, failure) != 0; });
   detail::get_loop_state(communicator).position.record_block_end();
-  return status;
+  // The declaration replaces the agreement at the block's end, which no recovery can complete.
+  if (status.cause() == FailureCause::kJobComplete && block.has_succeeded()) return {};
+  if (status.ok()) return block_status;
+  return detail::get_loop_state(communicator).is_subgroup ? loop::resolve_subgroup_failure(status) : status;
 }
 
 Status loop::run_attempts(Communicator& communicator, const std::function<void()>& attempt,

@@ -57,18 +57,21 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
                   has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }
 
-Status RecoveryPolicy::explain_failure(const Status& failure) const {
-  if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
+Status resolve_subgroup_failure(const Status& failure) {
   // A closure shows only that other members have left the subgroup, after an outcome that this rank has missed. If that
   // was a permanent failure, they raise it on the job's communicator.
-  if (is_recovery_refused_by_closure(failure)) return {StatusCode::kRankFailed, failure.cause(), failure.message()};
+  const bool is_closed = is_recovery_refused_by_closure(failure);
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
-  const bool is_lost_in_recovery =
-      failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kMemberLost;
-  return append_to_message(
-      is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.cause(), failure.message()) : failure,
-      "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
-      "the job's communicator: recover that one, restore a mark and create the subgroup again");
+  const bool is_lost = failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kMemberLost;
+  return is_closed || is_lost ? Status(StatusCode::kRankFailed, failure.cause(), failure.message()) : failure;
+}
+
+Status RecoveryPolicy::explain_failure(const Status& failure) const {
+  if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
+  if (is_recovery_refused_by_closure(failure)) return resolve_subgroup_failure(failure);
+  return append_to_message(resolve_subgroup_failure(failure),
+                           "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
+                           "the job's communicator: recover that one, restore a mark and create the subgroup again");
 }
 
 }  // namespace rankscan::loop

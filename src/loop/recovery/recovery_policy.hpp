@@ -11,6 +11,9 @@
 namespace rankscan::loop {
 
 [[nodiscard]] bool is_process_lost(const Status& failure);
+// Returns kRankFailed if a subgroup's recovery has failed for a lost or departed member, which a recovery of the job's
+// communicator can resolve. Returns any other `failure` unchanged.
+[[nodiscard]] Status resolve_subgroup_failure(const Status& failure);
 Status append_to_message(const Status& failure, std::string_view text);
 
 class RecoveryPolicy {

@@ -64,8 +64,8 @@ class ResultLog {
   // meant for a later loop, so a further call with `key` is ambiguous.
   void record_late_join(std::uint64_t key) { late_join_keys_.insert(key); }
 
-  // The successful calls of run_with_recovery. A rank adopts the greatest count at each mark and loop that all agree
-  // on.
+  // The run_with_recovery calls with an agreed end. A rank adopts the greatest count at each mark and loop that all
+  // agree on.
   [[nodiscard]] std::uint64_t get_finished_block_count() const { return finished_block_count_; }
   void set_finished_block_count(std::uint64_t count) { finished_block_count_ = count; }
 

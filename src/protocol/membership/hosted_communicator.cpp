@@ -429,7 +429,9 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   const bool is_rejected = problem && problem->is_rejection && !is_rendezvous_host_ && is_job_communicator() &&
                            !formation_.get_contact_time();
   if (const std::optional<TerminationReason>& reason = formation_.get_termination()) {
-    fail_waiting_members({StatusCode::kUnavailable, reason->failure_cause, reason->message});
+    const std::optional<JobOutcome>& declared = formation_.get_declared_outcome();
+    const FailureCause cause = declared && declared->is_complete() ? FailureCause::kJobComplete : reason->failure_cause;
+    fail_waiting_members({StatusCode::kUnavailable, cause, reason->message});
   } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
     is_rejected_ = true;
     fail_wait(now, problem->description);

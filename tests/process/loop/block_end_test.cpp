@@ -2,6 +2,7 @@
 #include <array>
 
 #include "loop/deposit_loop.hpp"
+#include "rankscan/rankscan.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -33,6 +34,64 @@ TEST_F(RunWithRecovery, AnExceptionAfterTheLastCallFailsAllRanks) {
       if (job.rank() == 1) throw std::runtime_error("cannot write the output");
     });
     EXPECT_THAT(status.message(), HasSubstr("cannot write the output"));
+  });
+}
+
+TEST_F(RunWithRecovery, AStageErrorFailsAllRanksIfAnyRankRethrowsIt) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    const auto fail_task = [](const TaskContext&) -> std::vector<std::byte> {
+      throw std::runtime_error("invalid row");
+    };
+    for (int rethrowing_rank_count = 0; rethrowing_rank_count <= job.size(); ++rethrowing_rank_count) {
+      Status stage_status;
+      const Status status = run_with_recovery(job, [&] {
+        stage_status = catch_error([&] {
+          run_tasks(job, std::vector<Task>{{"file"}}, fail_task,
+                    {.stage = "check" + std::to_string(rethrowing_rank_count)});
+        });
+        if (job.rank() < rethrowing_rank_count) stage_status.throw_if_failed();
+      });
+      EXPECT_THAT(stage_status.message(), HasSubstr("invalid row"));
+      EXPECT_EQ(describe_status(status), describe_status(rethrowing_rank_count == 0 ? Status() : stage_status));
+      EXPECT_EQ(run_with_recovery(job, [] {}).message(), "");
+    }
+  });
+}
+
+TEST_F(RunWithRecovery, AKillAfterTheDeclarationOfCompletionFailsNoSurvivor) {
+  for (const char* launch : {"-n 3 --timeout 30s", kLaunch}) {
+    const Records records = run_on_ranks(launch, [&](Communicator& job) {
+      const auto get_marker_path = [&](int rank) {
+        return directory / (std::to_string(job.get_host_count()) + "-" + std::to_string(rank));
+      };
+      const Status status = run_with_recovery(job, [&] {
+        job.barrier().throw_if_failed();
+        create_directory(get_marker_path(job.rank()));
+        if (job.rank() != 1) return;
+        EXPECT_TRUE(wait_until([&] { return exists(get_marker_path(0)) && exists(get_marker_path(2)); }));
+        job.declare_job_complete();
+        std::raise(SIGKILL);
+      });
+      print_record(status.ok() ? "success" : status.message());
+    });
+    if (is_rank_process()) continue;
+    for (const int rank : {0, 2}) EXPECT_THAT(records.at(rank), testing::ElementsAre("success"));
+  }
+}
+
+TEST_F(RunWithRecovery, TheJobsBlockRecoversIfASubgroupsBlockLosesAMember) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    const Status status = run_with_recovery(job, [&] {
+      restore_mark(job);
+      Communicator subgroup = job.split(0).value();
+      run_with_recovery(subgroup, [&] {
+        restore_mark(subgroup);
+        kill_once(job, 1);
+        subgroup.barrier().throw_if_failed();
+      }).throw_if_failed();
+    });
+    EXPECT_EQ(status.message(), "");
+    EXPECT_GE(job.get_recovery_count(), 1U);
   });
 }
 
