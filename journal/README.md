@@ -153,6 +153,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Trades are applied from their packed columns, and maps are sent without decimal zeros](decisions/cost-of-a-step.md)
 - [Two copies of the output, and a commit record](decisions/two-copies-of-the-output.md)
 - [Two needless failures that no protocol can avoid](decisions/late-agents-and-lost-votes.md)
+- [Two sets of testers for the fixes of 0.4.0, and what the fixes cost](decisions/testing-the-fixes-of-0.4.0.md)
 - [Unknown positions are unequal by construction](decisions/unknown-positions.md)
 - [Vectorizing the replay's fold and hash](decisions/vectorized-kernel.md)
 - [Verifying a replay on all hosts](decisions/distributed-verification.md)
@@ -224,6 +225,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Calls that were taken for each other](bugs/data-sets/identity-of-a-call.md)
 - [Damaged cells counted as copies](bugs/data-sets/damaged-copies.md)
 - [Removals that took another call's set](bugs/data-sets/removal-by-key.md)
+- [The data sets of late and absent hosts](bugs/data-sets/sets-of-late-and-absent-hosts.md)
 - [What a conversion replaced, removed or adopted](bugs/data-sets/directories-of-a-conversion.md)
 
 ### Trade files
@@ -286,6 +288,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Filters missed spellings and hid amendments (I4, I5, I22)](bugs/input/filters-missed-spellings-and-hid-amendments.md)
 - [Five invalid options gave status 1](bugs/input/invalid-options-with-status-1.md)
 - [Gathered shares could not be converted](bugs/input/gathered-shares-lacked-identifiers.md)
+- [Hidden amendments counted as rows, and headers were misread](bugs/input/hidden-amendments-and-header-names.md)
 - [Hosts with late shards did not check the amounts](bugs/input/late-shards-skipped-the-amounts.md)
 - [Keyed trades counted twice under another date](bugs/input/keyed-trades-under-another-date.md)
 - [Netted accounts that differed only in empty fields repeated a split](bugs/input/empty-fields-of-netted-accounts.md)
@@ -304,6 +307,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Statements in which a row is not one trade](bugs/input/broker-statements.md)
 - [The amount of an event without a quantity was not compared](bugs/input/amount-of-a-position.md)
 - [The files of unfinished writers were replayed (I6, I12)](bugs/input/unfinished-writers-were-replayed.md)
+- [The new checks of successive nights refused right input, and missed repetitions](bugs/input/gaps-in-the-checks-of-successive-nights.md)
 - [The row table grew with the rows](bugs/input/unbounded-row-table.md)
 - [The sign of an amount was not compared](bugs/input/amount-signs.md)
 - [The stored signatures of files were incomplete](bugs/input/incomplete-file-signatures.md)
@@ -455,10 +459,12 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An independent check of the whole night](bugs/night/independent-check.md)
 - [An option without a value, and files that `--closing` replaced](bugs/night/missing-option-values-and-closing-files.md)
 - [Copies of a trade file were compared only as a side effect of parsing](bugs/night/copies-were-compared-only-while-parsing.md)
+- [Exports of late hosts, and of release 0.4.0](bugs/night/exports-of-late-hosts-and-of-release-0-4.md)
 - [Formatting the result of many books exceeded the timeout](bugs/night/formatting-many-books-timed-out.md)
 - [One full disk failed the night](bugs/night/one-full-disk-failed-the-night.md)
 - [One host's lost input directory failed the job](bugs/night/lost-shard-manifest.md)
 - [Repeating a replay without --resume printed three errors](bugs/night/repeated-replay-printed-three-errors.md)
+- [The agreement on a converted input was too weak and too strict](bugs/night/agreement-on-a-converted-input.md)
 - [The export removed files by their prefix, and trusted copied identifiers](bugs/night/export-removed-files-by-their-prefix.md)
 - [The fees of stored events depended on the ranks of the replay that wrote them](bugs/night/default-steps-of-stored-events.md)
 - [The replay's exit status was decided locally](bugs/night/replay-outcome.md)
@@ -499,6 +505,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The record of a finished loop was lost with the majority that had stored it](bugs/positions/record-lost-with-its-majority.md)
 - [The retry of a program's only unnamed loop was refused](bugs/positions/only-unnamed-loop-refused.md)
 - [Three programs reached different steps at equal positions](bugs/positions/equal-call-counts.md)
+- [Three ways to combine different calls](bugs/positions/retries-at-different-calls.md)
 - [Two days are mixed on column subgroups after a program's own recover()](bugs/positions/days-mixed-on-columns.md)
 
 ### Processes and launchers
@@ -589,9 +596,11 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An independent check of the replicated output](bugs/storage/independent-check.md)
 - [An integer of more than 64 bits in the output's metadata was rounded](bugs/storage/metadata-integer-rounded.md)
 - [An only copy that the device corrupted after its read-back](bugs/storage/only-copy-corrupted-after-its-read-back.md)
+- [Drains after a restart, and drains during a subgroup's stage](bugs/storage/drain-after-a-restart.md)
 - [Each resume on a full disk consumed the space that had been freed](bugs/storage/resume-on-a-full-disk.md)
 - [Finds of the campaign of whole nights](bugs/storage/campaign-of-nights.md)
 - [Ignoring --resume hid a second run](bugs/storage/resume-hid-a-second-run.md)
+- [Manifests of a concurrent job, and of release 0.4.0](bugs/storage/manifests-of-other-jobs-and-releases.md)
 - [One file without read permission failed a reader that had another copy](bugs/storage/unreadable-copy.md)
 - [One hung disk failed the whole replay](bugs/storage/hung-disk-failed-the-replay.md)
 - [Only one host reported a replaced disk](bugs/storage/replaced-disk-on-one-host.md)
@@ -640,8 +649,10 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A shard test started another job before its port was free](bugs/tests/other-job-started-before-the-port-was-free.md)
 - [Checks that had become weaker](bugs/tests/weakened-checks.md)
 - [Concurrent Open MPI tests shared one session directory](bugs/tests/open-mpi-session-directory.md)
+- [Existing tests that the fixes of positions, drains and bindings changed](bugs/tests/review-of-changed-tests.md)
 - [Faults that reached a replay late, or only in part](bugs/tests/late-faults-in-replay-tests.md)
 - [Four tests were near their timeouts on loaded cores](bugs/tests/tests-near-their-timeouts.md)
+- [Races and blind spots in the tests of the fixes after 0.4.0](bugs/tests/races-in-the-tests-of-the-fixes.md)
 - [Short margins and unobserved events in the tests of launchers, memberships and histories](bugs/tests/short-margins-in-the-cluster-tests.md)
 - [The night's checkers excused four kinds of defect](bugs/tests/exemptions-of-the-night-checkers.md)
 - [The open bugs, and the tests that are expected to fail](bugs/tests/open-bugs.md)

@@ -10,7 +10,7 @@ fixed, and the second tested those fixes. Each ran for 30 to 40 minutes on one m
 | First | The operator's tools, recipes and upgrades | 14 | |
 | Second | Books and the reader, with 3,600 random chains of nights and about 130 nights under faults | 23 | 12 |
 | Second | Storage, exports and the upgrade, with 200 random sequences of nights across releases | 14 | 6 |
-| Second | Positions, drains and clients | TCALLS |
+| Second | Positions, drains and clients, with 110 client jobs and 236 nights under faults | 13 | 7 |
 
 NFS could not be mounted, and nothing ran on more than one machine.
 
@@ -21,6 +21,16 @@ NFS could not be mounted, and nothing ran on more than one machine.
 - **A passing sweep was taken to cover its invariant.** The sweep of drains had no restart before the drain, so it missed that only a process's memory knew the
   stored sets. The sweep of positions had no provisional values.
 - **A fix was taken for a gain because it closed a wrong result.** [One refusal](unknown-positions.md) ended a promise for valid programs, and was removed.
+
+## Leads that nobody has followed
+- Three nights stopped with "only draining hosts have some partitions" in the stages `match` and `pack`. About 75 directed attempts did not repeat it.
+- A trade that is reversed by its own key on one night, and by its correction's key on the next, is reversed twice.
+- A closing file that is removed between its creation and the job's end goes unnoticed.
+- Two jobs that begin one night at once with different rank counts can leave two sets in `events`, or remove the set that the other reads.
+- A resume reuses the `events` of release 0.4.0, with that reader's errors, and without a notice.
+- `MPI_Request_get_status` and a later wait call the error handler twice for one failure.
+
+No tester has tried the fixes of the second set's finds.
 
 ## The cost of the fixes
 Release 0.4.0 and commit bdfa183b alternated three times on an idle machine of 32 cores: 4 launchers, 128 ranks, and 200 million rows in 200 files, with
