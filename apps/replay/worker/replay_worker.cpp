@@ -348,7 +348,7 @@ class ReplayWorker {
   }
 
   ReplayWorkerOptions options_;
-  Communicator communicator_ = Communicator::connect();
+  Communicator communicator_ = Communicator::connect({.has_stages = true});
   ReplayConfig config_ = options_.config;  // The stages complete it. It holds a data set of communicator_.
   ReplayMonitor monitor_{options_.monitor_path};
   FinalTasks final_tasks_{communicator_, config_, options_.monitor_path, is_stop_requested};

@@ -22,8 +22,9 @@ int find_min_copy_count(const PollResult& poll_result) {
 }  // namespace
 
 ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& poll_result, bool has_replaced_host) {
-  // A program that has made only relocatable calls may be about to open its input.
-  const bool may_gain_input = poll_result.get_relocation() == Relocation::kAllowed ||
+  // A program that has made only relocatable calls may be about to open its input. So may one that has not
+  // had an epoch, in which it could have made another call.
+  const bool may_gain_input = poll_result.get_relocation() == Relocation::kAllowed || placement.epoch_count == 0 ||
                               is_true_on_any_host(poll_result, &HostCondition::is_in_stage);
   if (!may_gain_input && !is_true_on_any_host(poll_result, &HostCondition::has_data_sets)) {
     return ReleaseVerdict::kGranted;

@@ -30,6 +30,7 @@ class Policy : public testing::Test {
       membership.initial_rank_counts.push_back(kRanksPerHost);
       rank_hosts.insert(rank_hosts.end(), kRanksPerHost, host_id);
     }
+    membership.epoch_count = 1;
     membership.settings.takeover_after_ns = 2 * kSecondNs;
     set_placement(membership, rank_hosts);
     policy.emplace(options, membership, now);
@@ -119,6 +120,15 @@ TEST_F(Policy, ADrainWithoutAReleaseKeepsItsRanksInTheNextEpoch) {
   EXPECT_TRUE(directive.action == JobAction::kDrain && directive.is_release_pending);
   leave_epoch();
   const PolicyDecision decision = decide_after(10 * kSecondNs);
+  EXPECT_TRUE(decision.epoch_state && !decision.placement);
+}
+
+TEST_F(Policy, ADrainBeforeTheFirstEpochKeepsItsRanksInThatEpoch) {
+  membership.epoch_count = 0;
+  policy.emplace(options, membership, now);
+  leave_epoch();
+  const PolicyDecision decision = drain_hosts({1});
+  EXPECT_TRUE(decision.directive.is_release_pending);
   EXPECT_TRUE(decision.epoch_state && !decision.placement);
 }
 
