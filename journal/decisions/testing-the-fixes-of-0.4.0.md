@@ -10,7 +10,7 @@ fixed, and the second tested those fixes. Each ran for 30 to 40 minutes on one m
 | First | The operator's tools, recipes and upgrades | 14 | |
 | Second | Books and the reader, with 3,600 random chains of nights and about 130 nights under faults | 23 | 12 |
 | Second | Storage, exports and the upgrade, with 200 random sequences of nights across releases | 14 | 6 |
-| Second | Positions, drains and clients, with 110 client jobs and 236 nights under faults | 13 | 7 |
+| Second | Positions, drains and clients, with 110 client jobs and 236 nights under faults | 13 | 6 |
 
 NFS could not be mounted, and nothing ran on more than one machine.
 
@@ -25,6 +25,7 @@ NFS could not be mounted, and nothing ran on more than one machine.
 ## Leads that nobody has followed
 - Three nights stopped with "only draining hosts have some partitions" in the stages `match` and `pack`. About 75 directed attempts did not repeat it.
 - A trade that is reversed by its own key on one night, and by its correction's key on the next, is reversed twice.
+- Two refusals are new: of a correction whose `original-time` is that of an earlier correction, and of the night after a cancellation that has the next day's time.
 - A closing file that is removed between its creation and the job's end goes unnoticed.
 - Two jobs that begin one night at once with different rank counts can leave two sets in `events`, or remove the set that the other reads.
 - A resume reuses the `events` of release 0.4.0, with that reader's errors, and without a notice.
