@@ -575,6 +575,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A copy counted although the disk had reported its loss](bugs/storage/copies-that-were-not-durable.md)
 - [A deeply nested manifest crashed its readers](bugs/storage/nested-manifest.md)
 - [A directory of another run counted for this one](bugs/storage/directory-of-another-run.md)
+- [A drain before the first epoch, and a drain that blocked a required move](bugs/storage/drain-before-the-first-epoch.md)
 - [A drain counted the shards on a failed disk](bugs/storage/drain-counted-shards-on-a-failed-disk.md)
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
 - [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
