@@ -39,3 +39,8 @@ The tests are `DrainAfterRestart.*` and `SubgroupDrain.*`.
 
 Two more gathers among the leaders in each epoch with a known set, and one broadcast of the commit record for each set that
 a leader lacks. Each copy report has a path.
+
+## A regression of the move during a drain
+The first version let a host revise its move request during every move, and not only while a release is pending. A step loop ends its wait for a copy when it
+sees the move, so the request was withdrawn before the ranks had left the epoch, and the returned host never got ranks.
+`RemoteShards.TheJobWaitsForTheLastCopyToReturn` failed in every run, but was among the tests that a timeout had cut from the builder's run. It was first taken for a race under load.

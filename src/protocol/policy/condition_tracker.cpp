@@ -64,10 +64,13 @@ void ConditionTracker::record_message(const FormationMessage& message, const For
 
 void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance& performance,
                                            const HostedCommunicator& job) {
-  // A drain may wait for a stage that needs an idle host. That request is also withdrawn during the drain.
+  // A pending release may wait for a stage that needs an idle host, and that request is also withdrawn meanwhile. In
+  // any other move the request must stay, because the ranks end their wait before they leave the epoch.
   const bool may_need_hosts = has_signal(job, LoopSignal::kNeedsIdleHosts) ||
                               (condition_.speed.move_request && condition_.speed.move_request->is_required);
-  const bool may_request = action_ == JobAction::kNone || (action_ == JobAction::kDrain && may_need_hosts);
+  const bool is_release_pending =
+      action_ == JobAction::kDrain && job.get_formation().get_directive().is_release_pending;
+  const bool may_request = action_ == JobAction::kNone || (is_release_pending && may_need_hosts);
   if (!condition_.is_epoch_running || !may_request) return;
   requester_.observe_performance(now, performance,
                                  {has_signal(job, LoopSignal::kRecoverable), has_signal(job, LoopSignal::kInStage),
