@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times a night from zstd files to two copies of the records, closing books and an export, and checks the books.
+"""Times the runbook's command, from zstd files to verified records, closing books and an export, and checks the books.
 
 It emulates --nodes hosts on this machine, each with its own cores and directory. On a cluster, start it on every host
 with --node-rank, --rendezvous and --key-file. It prints one JSON object for each run.
@@ -14,6 +14,7 @@ import shlex
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from decimal import Decimal
@@ -24,14 +25,24 @@ from comparison.options import BINARY_DIRECTORY
 from night_timeline import TimelineRecorder, read_sent_bytes
 
 Books = dict[tuple[str, str], tuple[Decimal, Decimal]]
-FILE_OPTIONS = ("--trades-from", "files.txt", "--export", "export")
+DATE = "2031-03-14"
+PREVIOUS_DATE = "2031-03-13"
+PREVIOUS_ROW_COUNT = 100_000
+COLUMN_ROLES = {"trade_id": "key", "time": "time", "account": "account", "symbol": "symbol", "side": "side",
+                "quantity": "quantity", "price": "price", "venue": "key-scope", "status": "action"}
 RESULT_NAMES = ("output", "export", "closing.csv")
 
 
-def read_books(path: Path) -> Books:
-    with path.open(newline="") as file:
-        return {(row["account"], row["symbol"]): (Decimal(row["position"]), Decimal(row["cash"]))
-                for row in csv.DictReader(file)}
+def read_books(*paths: Path) -> Books:
+    """Returns the sum of the files' books."""
+    books: Books = {}
+    for path in paths:
+        with path.open(newline="") as file:
+            for row in csv.DictReader(file):
+                name = row["account"], row["symbol"]
+                position, cash = books.get(name, (Decimal(), Decimal()))
+                books[name] = position + Decimal(row["position"]), cash + Decimal(row["cash"])
+    return books
 
 
 def remove_results(directory: Path) -> None:
@@ -54,15 +65,20 @@ class Night:
         self.is_emulated = arguments.node_rank is None
         self.hosts = list(range(arguments.nodes)) if self.is_emulated else [arguments.node_rank]
         self.row_count = arguments.files * arguments.rows_per_file
+        flags = [*(["--uneven"] if arguments.uneven else []), *(["--kept-column"] if arguments.kept_column else []),
+                 *(["--no-dates"] if arguments.no_dates else [])]
         self.root: Path = arguments.directory.resolve() / (
-            f"{arguments.files}x{arguments.rows_per_file}-{arguments.nodes}-{arguments.seed}-{arguments.uneven}"
-            f"-{arguments.accounts}x{arguments.symbols}")
-        self.generator = [str(arguments.binaries.resolve() / "generate_trades"), "--files", str(arguments.files),
-                          "--rows-per-file", str(arguments.rows_per_file), "--seed", str(arguments.seed),
-                          "--accounts", str(arguments.accounts), "--symbols", str(arguments.symbols),
-                          *(["--uneven"] if arguments.uneven else [])]
-        self.rankscan = str(arguments.binaries.resolve() / "rankscan")
+            f"{arguments.files}x{arguments.rows_per_file}-{arguments.nodes}-{arguments.seed}"
+            f"-{arguments.accounts}x{arguments.symbols}-{arguments.keys}{''.join(flags)}")
+        self.feed_generator = [str(arguments.binaries.resolve() / "generate_trades"), "--keys", arguments.keys,
+                               "--accounts", str(arguments.accounts), "--symbols", str(arguments.symbols), *flags]
+        self.generator = [*self.feed_generator, "--files", str(arguments.files), "--date", DATE,
+                          "--rows-per-file", str(arguments.rows_per_file), "--seed", str(arguments.seed)]
+        self.rankscan = str((arguments.rankscan or arguments.binaries / "rankscan").resolve())
         self.books_path: Path = arguments.books or self.root / "books.csv"
+        self.previous_books_path = self.root / "previous-books.csv"
+        self.opening_path = self.root / "opening.csv"
+        self.schema_path = self.root / "schema.json"
 
     def get_directory(self, host: int) -> Path:
         return self.root / f"host-{host}"
@@ -78,7 +94,37 @@ class Night:
         (directory / "files.txt").write_text(
             "".join(f"trades/part-{file:05}.csv.zst\n" for file in range(self.arguments.files)))
 
+    def make_feed_options(self, date: str) -> list[str]:
+        return ["--schema", str(self.schema_path), *(["--date", date] if self.arguments.no_dates else [])]
+
+    def make_file_options(self) -> list[str]:
+        return ["--trades-from", "files.txt", *self.make_feed_options(DATE), "--opening", str(self.opening_path),
+                "--export", "export"]
+
+    def prepare_opening_books(self) -> None:
+        """Replays a short previous night, so the opening file has all that the timed program's closing files have."""
+        generator = [*self.feed_generator, "--files", "1", "--date", PREVIOUS_DATE,
+                     "--rows-per-file", str(PREVIOUS_ROW_COUNT), "--seed", str(self.arguments.seed + 1)]
+        self.previous_books_path.write_bytes(subprocess.check_output([*generator, "--books"]))
+        self.opening_path.unlink(missing_ok=True)
+        with tempfile.TemporaryDirectory(dir=self.root) as directory:
+            subprocess.run([*generator, "--directory", directory], check=True)
+            replay = subprocess.run([self.rankscan, "replay", "-n", "1", "--trades", directory,
+                                     *self.make_feed_options(PREVIOUS_DATE), "--closing", self.opening_path],
+                                    capture_output=True, text=True)
+        if replay.returncode != 0:
+            raise RuntimeError(f"the previous night exited with status {replay.returncode}: {replay.stderr}")
+
+    def check_books(self, closing_path: Path) -> None:
+        if read_books(closing_path) != read_books(self.previous_books_path, self.books_path):
+            raise RuntimeError(f"the books of {closing_path} differ from the sum of {self.previous_books_path} and "
+                               f"{self.books_path}")
+
     def prepare_input(self) -> None:
+        self.root.mkdir(parents=True, exist_ok=True)
+        kept_roles = {"order_id": "keep"} if self.arguments.kept_column else {}
+        self.schema_path.write_text(json.dumps({"columns": COLUMN_ROLES | kept_roles}))
+        self.prepare_opening_books()
         for host in (host for host in self.hosts if host < self.arguments.nodes):
             self.generate_files(self.get_directory(host), f"--nodes={self.arguments.nodes}", f"--node-rank={host}")
         if not self.books_path.exists():
@@ -100,7 +146,7 @@ class Night:
         return ["taskset", "--cpu-list", ",".join(str(cores[index % len(cores)]) for index in indices)]
 
     def make_command(self, host: int) -> list[str]:
-        """Without FILE_OPTIONS. A host beyond the node ranks is added to the running job."""
+        """Without make_file_options(). A host beyond the node ranks is added to the running job."""
         arguments = self.arguments
         role = ["--node-rank", str(host)] if host < arguments.nodes else ["--join"]
         step_count = arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))
@@ -108,10 +154,11 @@ class Night:
                 "-n", str(arguments.ranks or 64 * arguments.nodes), "--nodes", str(arguments.nodes), *role,
                 "--rendezvous", arguments.rendezvous, "--key-file", str(arguments.key_file.resolve()),
                 *([] if arguments.default_steps else ["--steps", str(step_count)]),
-                "--output", "output", "--closing", "closing.csv", "--json", *shlex.split(arguments.options)]
+                "--output", "output", "--closing", "closing.csv", *([] if arguments.no_verify else ["--verify"]),
+                "--resume", "--json", *shlex.split(arguments.options)]
 
     def start_host(self, host: int) -> "subprocess.Popen[str]":
-        return subprocess.Popen([*self.make_command(host), *FILE_OPTIONS], cwd=self.get_directory(host),
+        return subprocess.Popen([*self.make_command(host), *self.make_file_options()], cwd=self.get_directory(host),
                                 stdout=subprocess.PIPE, text=True)
 
     def run_rankscan(self) -> Record:
@@ -142,9 +189,8 @@ class Night:
         details = run()
         seconds, cpu_seconds = time.monotonic() - start_s, read_child_cpu_seconds() - start_cpu_s
         sent_bytes = read_sent_bytes(self.arguments.interface) - start_bytes
-        for path in (directory / "closing.csv" for directory in directories):
-            if read_books(path) != read_books(self.books_path):
-                raise RuntimeError(f"the books of {path} differ from those of {self.books_path}")
+        for directory in directories:
+            self.check_books(directory / "closing.csv")
         row_count = self.row_count * len(self.hosts) / self.arguments.nodes
         for result in ("output", "export"):
             byte_count = sum(count_bytes(directory / result) for directory in directories)
@@ -163,6 +209,11 @@ def add_night_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--uneven", action="store_true", help="file sizes differ by a factor of 15")
     parser.add_argument("--accounts", type=int, default=8, help="each has a book for each symbol")
     parser.add_argument("--symbols", type=int, default=8, help="the symbol count")
+    parser.add_argument("--keys", choices=("ascending", "random", "uuid"), default="ascending",
+                        help="a counter, 64 random bits in hexadecimal, or a version 4 UUID")
+    parser.add_argument("--kept-column", action="store_true", help="the rows have an order id, which is kept")
+    parser.add_argument("--no-dates", action="store_true", help="the times have no date, so the replay gets --date")
+    parser.add_argument("--no-verify", action="store_true", help="omit the replay's --verify")
     parser.add_argument("--seed", type=int, default=1, help="of the trades")
     parser.add_argument("--books", type=Path, help="the output of 'generate_trades --books', if it exists already")
     parser.add_argument("--nodes", type=int, default=4, help="the host count")
@@ -177,6 +228,7 @@ def add_night_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--options", default="", help="further options of 'rankscan replay'")
     parser.add_argument("--repetitions", type=int, default=3, help="runs of each program; 0 only generates the input")
     parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY, help="directory of the built programs")
+    parser.add_argument("--rankscan", type=Path, help="time this program instead of the one in --binaries")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -184,7 +236,10 @@ def parse_arguments() -> argparse.Namespace:
     add_night_arguments(parser)
     parser.add_argument("--timeline", type=Path, help="write the last run's timeline there, for night_timeline.py")
     parser.add_argument("--duckdb", metavar="PYTHON", help="an interpreter with DuckDB, which then runs alternately")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.duckdb and (arguments.kept_column or arguments.no_dates):
+        parser.error("--duckdb cannot be combined with --kept-column or --no-dates")
+    return arguments
 
 
 def main() -> None:

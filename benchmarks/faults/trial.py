@@ -12,7 +12,7 @@ from comparison.commands import Record
 from faults.cases import Fault
 from faults.host import Host
 from faults.progress import Sample, format_changes, is_port_closed, measure_stall, read_sample
-from whole_night import FILE_OPTIONS, Night, read_books
+from whole_night import Night
 
 POLL_INTERVAL_S = 0.02
 IDLE_POLL_INTERVAL_S = 0.5
@@ -38,7 +38,7 @@ class Trial:
 
     def _make_command(self, host: int) -> list[str]:
         generated_count = self._night.arguments.generate
-        workload = ["--generate", str(generated_count)] if generated_count else list(FILE_OPTIONS)
+        workload = ["--generate", str(generated_count)] if generated_count else self._night.make_file_options()
         return [*self._night.make_command(host), *workload, "--log-format", "text",
                 *(["--metrics", self._metrics] if host == 0 else [])]
 
@@ -107,9 +107,8 @@ class Trial:
                 if status := host.launcher.wait(max(deadline_s - time.monotonic(), 0)):
                     raise RuntimeError(f"the launcher of host {index} exited with status {status}; expected 0")
                 closing_path = host.directory / "closing.csv"
-                if not self._night.arguments.generate and closing_path.exists() and \
-                        read_books(closing_path) != read_books(self._night.books_path):
-                    raise RuntimeError(f"the books of {closing_path} differ from those of {self._night.books_path}")
+                if not self._night.arguments.generate and closing_path.exists():
+                    self._night.check_books(closing_path)
 
     def _describe_job(self, seconds: float) -> Record:
         # A host without ranks prints no result.

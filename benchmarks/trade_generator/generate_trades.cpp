@@ -22,8 +22,14 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kVenueNames{"XNYS", "XNAS", "BATS", "ARCX"};
 
+enum class KeyForm : std::uint8_t { kAscending, kRandom, kUuid };
+
 struct Options {
   TradeModel model;
+  KeyForm key_form = KeyForm::kAscending;
+  std::string date = "2031-03-14";
+  bool omits_dates = false;
+  bool has_order_ids = false;
   std::filesystem::path directory;
   std::uint64_t file_count = 16;
   std::uint64_t rows_per_file = 1'000'000;
@@ -61,15 +67,37 @@ void append_book_name(fmt::memory_buffer& text, std::uint64_t account, std::uint
   }
 }
 
-void append_row(fmt::memory_buffer& text, const TradeRow& row) {
+// hash_integer is a bijection and each form has all bits of `unique_bits`, so no two trades have the same key.
+void append_key(fmt::memory_buffer& text, const Options& options, const TradeRow& row) {
+  const std::uint64_t unique_bits = hash_integer(hash_integer(~options.model.seed) + row.trade_id);
+  const std::uint64_t further_bits = hash_integer(unique_bits + 1);
+  switch (options.key_form) {
+    case KeyForm::kAscending:
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{}-{:011},"), kVenueNames[row.venue], row.trade_id);
+      break;
+    case KeyForm::kRandom:
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{:016x},"), unique_bits);
+      break;
+    case KeyForm::kUuid:
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{:08x}-{:04x}-4{:03x}-{:04x}-{:08x}{:04x},"), unique_bits >> 32,
+                     further_bits >> 48, further_bits >> 36 & 0xfff, 0x8000 | (further_bits >> 22 & 0x3fff),
+                     unique_bits & 0xffff'ffff, further_bits & 0xffff);
+      break;
+  }
+}
+
+void append_row(fmt::memory_buffer& text, const Options& options, const TradeRow& row) {
+  append_key(text, options, row);
+  if (!options.omits_dates) fmt::format_to(fmt::appender(text), FMT_COMPILE("{}T"), options.date);
   const std::uint64_t seconds = row.time_ns / 1'000'000'000;
-  fmt::format_to(fmt::appender(text), FMT_COMPILE("{}-{:011},2031-03-14T{:02}:{:02}:{:02}.{:09}Z,"),
-                 kVenueNames[row.venue], row.trade_id, seconds / 3600, seconds / 60 % 60, seconds % 60,
-                 row.time_ns % 1'000'000'000);
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{:02}:{:02}:{:02}.{:09}Z,"), seconds / 3600, seconds / 60 % 60,
+                 seconds % 60, row.time_ns % 1'000'000'000);
   append_book_name(text, row.account, row.symbol);
-  fmt::format_to(fmt::appender(text), FMT_COMPILE(",{},{},{}.{:02},{},{}\n"), row.quantity > 0 ? "buy" : "sell",
+  fmt::format_to(fmt::appender(text), FMT_COMPILE(",{},{},{}.{:02},{},{}"), row.quantity > 0 ? "buy" : "sell",
                  std::abs(row.quantity), row.price_cents / 100, row.price_cents % 100, kVenueNames[row.venue],
                  row.is_cancellation ? "Trade Cancel" : "Trade");
+  if (options.has_order_ids) fmt::format_to(fmt::appender(text), FMT_COMPILE(",ORD{:010}"), row.order_id);
+  text.push_back('\n');
 }
 
 void write_file(const std::filesystem::path& path, std::string_view content) {
@@ -81,9 +109,10 @@ void write_file(const std::filesystem::path& path, std::string_view content) {
 
 void write_trade_file(const Options& options, std::uint64_t file) {
   fmt::memory_buffer text;
-  text.append(std::string_view("trade_id,time,account,symbol,side,quantity,price,venue,status\n"));
+  text.append(std::string_view("trade_id,time,account,symbol,side,quantity,price,venue,status"));
+  text.append(std::string_view(options.has_order_ids ? ",order_id\n" : "\n"));
   for (std::uint64_t row = options.get_first_row(file); row < options.get_first_row(file + 1); ++row) {
-    append_row(text, options.model.make_row(row));
+    append_row(text, options, options.model.make_row(row));
   }
   const std::filesystem::path path = options.directory / options.get_file_name(file);
   if (options.is_plain) return write_file(path, {text.data(), text.size()});
@@ -162,6 +191,13 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--nodes", options.host_count, "Each file is on two of this many hosts")->check(CLI::PositiveNumber);
   app.add_option("--node-rank", options.host_index, "Write only the files of this host");
   app.add_flag("--uneven", options.is_uneven, "The largest files have 15 times the rows of the smallest");
+  const std::map<std::string, KeyForm> key_forms{
+      {"ascending", KeyForm::kAscending}, {"random", KeyForm::kRandom}, {"uuid", KeyForm::kUuid}};
+  app.add_option("--keys", options.key_form, "A counter, 64 random bits in hexadecimal, or a version 4 UUID")
+      ->transform(CLI::CheckedTransformer(key_forms));
+  app.add_flag("--kept-column", options.has_order_ids, "Add the column order_id, for --keep-column");
+  app.add_option("--date", options.date, "The date of all trades");
+  app.add_flag("--no-dates", options.omits_dates, "Write times without their date");
   app.add_flag("--plain", options.is_plain, "Do not compress");
   CLI11_PARSE(app, argument_count, arguments);
   prints_books ? print_books(options) : write_trade_files(options);

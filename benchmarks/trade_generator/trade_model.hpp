@@ -9,6 +9,7 @@ namespace rankscan::benchmarks {
 
 struct TradeRow {
   std::uint64_t trade_id = 0;  // The row index of the trade, also in its cancellation.
+  std::uint64_t order_id = 0;  // Rises with the trades, but each order has rested for a random time.
   std::uint64_t time_ns = 0;
   std::uint64_t account = 0;
   std::uint64_t symbol = 0;
@@ -31,6 +32,7 @@ constexpr std::uint64_t hash_integer(std::uint64_t value) noexcept {
 struct TradeModel {
   static constexpr std::uint64_t kBlockRowCount = 4096;
   static constexpr std::uint64_t kRowIntervalNs = 2500;
+  static constexpr std::uint64_t kRestingOrderCount = 50'000;
 
   std::uint64_t seed = 1;
   std::uint64_t account_count = 8;
@@ -44,6 +46,7 @@ struct TradeModel {
     const std::uint64_t order_bits = hash_integer(book_bits + 1);
     row.symbol = sample_zipf(static_cast<std::uint32_t>(book_bits), symbol_count);
     row.account = sample_zipf(static_cast<std::uint32_t>(book_bits >> 32), account_count);
+    row.order_id = row.trade_id + hash_integer(book_bits + 2) % kRestingOrderCount;
     row.venue = order_bits >> 62;
     const bool is_round_lot = order_bits % 2 != 0;
     row.quantity = static_cast<std::int64_t>(is_round_lot ? (order_bits / 2 % 20 + 1) * 100 : order_bits / 2 % 999 + 1);
