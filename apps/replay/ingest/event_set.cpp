@@ -15,7 +15,8 @@ namespace {
 
 // A change of the fields or of the runs needs another version.
 constexpr std::string_view kFormatPrefix = "rankscan events ";
-constexpr std::string_view kFormatVersion = "1\n";
+constexpr std::string_view kFormatVersion = "2\n";
+constexpr std::string_view kFirstFormatVersion = "1\n";           // No run has packed heads.
 constexpr const char* kLengthenedStepsName = "lengthened steps";  // An attachment without blocks.
 
 struct Attachment {
@@ -66,7 +67,7 @@ std::string encode_input_description(const InputDescription& description) {
 InputDescription decode_input_description(std::string_view text) {
   if (!text.starts_with(kFormatPrefix)) throw InputError("the data set has no events of `rankscan convert`");
   text.remove_prefix(kFormatPrefix.size());
-  if (!text.starts_with(kFormatVersion)) {
+  if (!text.starts_with(kFormatVersion) && !text.starts_with(kFirstFormatVersion)) {
     throw InputError("the events have a format version that this release cannot read; convert the input again");
   }
   std::optional<StoredDescription> stored =

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <cstring>
 
 #if defined(__x86_64__)
@@ -64,6 +65,27 @@ TextPattern split_value(std::string_view value, std::size_t end, const char* beg
     digit_count += high_count;
   }
   return {{value.data(), end - digit_count}, digit_count, {value.data() + end, value.size() - end}};
+}
+
+// Texts of one pattern differ only in digits. A few rows of random keys thus prove that they have over
+// `max_pattern_count` patterns, at a fraction of the cost of splitting them.
+bool has_more_patterns(const TextColumn& column, EventRange rows, std::size_t max_pattern_count) {
+  std::bitset<1024> shapes;
+  std::size_t shape_count = 0;
+  // Repeated shapes make that proof unlikely, so a few of them end the search.
+  for (std::size_t row = rows.begin; row < rows.end && 4 * (row - rows.begin - shape_count) <= max_pattern_count;
+       ++row) {
+    const std::string_view text = column[row];
+    std::uint64_t hash = 0;
+    for (const std::size_t end : {std::min(text.size(), kWordBytes), text.size() / 2, text.size()}) {
+      const std::uint64_t word = load_last_bytes(column.get_bytes().data(), text.data() + end, end);
+      hash = (std::rotl(hash, 32) ^ (word & ~((find_digits(word) >> 7U) * 0x0f))) * 0x9e37'79b9'7f4a'7c15;
+    }
+    shape_count += shapes[hash >> 54U] ? 0 : 1;
+    shapes[hash >> 54U] = true;
+    if (shape_count > max_pattern_count) return true;
+  }
+  return false;
 }
 
 // A short text usually has its number where the previous one of its length has it. Its other bytes then select its
@@ -237,6 +259,7 @@ std::string_view TextPattern::format_text(std::uint64_t number, std::string& tex
 
 std::span<TextPattern> split_texts(const TextColumn& column, EventRange rows, std::span<TextPattern> patterns,
                                    std::int64_t* indices, std::int64_t* numbers) {
+  if (has_more_patterns(column, rows, patterns.size())) return {};
   const auto split_rows = [&](bool searches_first_part) {
     return TextSplitter(column, patterns, searches_first_part).split_rows(rows, indices, numbers);
   };

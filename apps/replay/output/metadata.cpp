@@ -1,11 +1,14 @@
 #include "replay/output/metadata.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "replay/record.hpp"
 
 #include "replay/export/columns.hpp"
+#include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -14,6 +17,9 @@ using Json = nlohmann::ordered_json;
 
 constexpr const char* kProgramName = "rankscan replay";
 constexpr const char* kRecordEncoding = "runs-1";
+// Version 2 adds packed heads. It has its own key, because release 0.4.0 takes any other record_encoding for one
+// without events, and would export no keys.
+constexpr int kRunVersion = 2;
 
 // Of `rankscan records --binary`. It is an argument of numpy.dtype, which has no 128-bit integer.
 Json describe_record_type() {
@@ -34,6 +40,7 @@ std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
       {"program", kProgramName},
       {"record_type", describe_record_type()},
       {"record_encoding", kRecordEncoding},
+      {"run_version", kRunVersion},
       {"decimals", {{"position", kQuantityDecimals}, {"cash", kMoneyDecimals}, {"fees", kMoneyDecimals}}},
       {"kinds", kRecordKindNames},
       {"symbols", labels.symbols},
@@ -48,6 +55,10 @@ std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
 std::optional<ReplayMetadata> decode_metadata(std::string_view metadata) {
   const Json object = Json::parse(metadata, nullptr, false);
   if (!object.contains("program") || object["program"] != kProgramName) return std::nullopt;
+  if (const Json version = object.value("run_version", Json(1)); version > kRunVersion) {
+    throw InputError(
+        fmt::format("the records have run_version {}; this release reads 1 to {}", version.dump(), kRunVersion));
+  }
   const auto get_names = [&](const char* key) { return object.value(key, std::vector<std::string>()); };
   return ReplayMetadata{{get_names("symbols"), get_names("accounts")},
                         object.value("record_encoding", "") == kRecordEncoding,

@@ -209,6 +209,42 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(read_file(closing_path), std::regex_replace(expected_text, std::regex(",,,3\n"), ",unknown,,3\n"));
 }
 
+// Replays `input` into `directory`/output, and returns the only file of the export.
+std::string export_uuid_night(const std::filesystem::path& input, const TemporaryDirectory& directory) {
+  const std::filesystem::path& path = directory.get_path();
+  run_replay("-n 2 --steps 2 --resume --verify --export-format csv",
+             {"--trades", input, "--output", path / "output", "--export", path / "export"});
+  for (const auto& entry : std::filesystem::directory_iterator(path / "export")) {
+    if (entry.path().extension() == ".csv") return read_file(entry.path());
+  }
+  return {};
+}
+
+TEST(StoredFormats, TheKeysOfRunsOfVersion1AreRead) {
+  const std::filesystem::path night = get_stored_path("0.4.0/uuid-night");
+  for (const char* const input : {"trades.bin", "output/events"}) {
+    EXPECT_EQ(export_uuid_night(night / input, TemporaryDirectory()), read_file(night / "export.csv")) << input;
+  }
+}
+
+TEST(StoredFormats, ARunOfVersion1IsRepairedWithRunsOfVersion2) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  std::filesystem::copy(get_stored_path("0.4.0/uuid-night"), path, std::filesystem::copy_options::recursive);
+  std::filesystem::remove_all(path / "output/events");
+  std::filesystem::remove(path / "output/part-00001");
+  EXPECT_EQ(std::regex_replace(export_uuid_night(path / "trades.csv", directory), std::regex(",/[^,]*/"), ","),
+            read_file(path / "export.csv"));
+  EXPECT_EQ(nlohmann::json::parse(read_file(path / "output/manifest.json"))["metadata"]["run_version"], 2);
+  // Release 0.4.0 must refuse the new events before it reads a run.
+  std::string set_files;
+  for (const auto& entry : std::filesystem::directory_iterator(path / "output/events")) {
+    set_files += read_file(entry.path());
+  }
+  EXPECT_THAT(set_files, testing::HasSubstr("rankscan events "));
+  EXPECT_THAT(set_files, testing::Not(testing::HasSubstr("rankscan events 1\n")));
+}
+
 // Resumes the copy of 0.3.0/local-run in `directory` on its two hosts.
 std::array<ProcessResult, 2> resume_local_run(const TemporaryDirectory& directory, const std::string& options = "") {
   const std::string key_file = create_key_file(directory);

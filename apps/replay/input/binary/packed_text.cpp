@@ -5,6 +5,7 @@
 #include <cstring>
 #include <string>
 
+#include "replay/input/binary/packed_characters.hpp"
 #include "replay/input/vectorized_call.hpp"
 
 namespace rankscan::replay {
@@ -21,6 +22,8 @@ constexpr std::size_t kShortAffixBytes = 16;
 constexpr std::uint64_t kFirstVariantCode = 2 * kMaxPatternCount + 2;
 constexpr std::uint64_t kVariantCodeOffset = kFirstVariantCode - 4;
 constexpr std::size_t kMaxVariantBytes = 32;  // Of the prefix and the suffix together.
+// Packed heads, and a column of the tails with another code. Release 0.4.0 refuses it.
+constexpr std::uint64_t kPackedHeadsCode = kVariantCodeOffset + 2 * kMaxPatternCount + 2;
 
 using VariantText = std::array<char, kMaxVariantBytes>;
 
@@ -176,17 +179,35 @@ void write_patterns(std::span<const TextPattern> patterns, std::span<const std::
   }
 }
 
-// The length of each value's common prefix with the previous one, that of the rest, and then the rests.
-void write_front_coded(const TextColumn& column, EventRange rows, PackedWriter& writer) {
+// Returns false, and writes nothing, if the rows have too many patterns.
+bool try_write_patterns(const TextColumn& column, EventRange rows, PackedWriter& writer) {
+  const std::size_t row_count = rows.end - rows.begin;
+  std::array<TextPattern, kMaxPatternCount> table;  // Not initialized, like the next two.
+  PackedValues indices;
+  PackedValues numbers;
+  const std::span<const TextPattern> patterns = split_texts(
+      column, rows, std::span(table).first(get_max_pattern_count(row_count)), indices.data(), numbers.data());
+  if (patterns.empty()) return false;
+  write_patterns(patterns, std::span(indices).first(row_count), std::span(numbers).first(row_count), writer);
+  return true;
+}
+
+// The length of each value's common prefix with the previous one, that of the rest, and then the rests. Returns false,
+// and writes nothing, if the rests alone exceed `max_byte_count`.
+bool try_write_front_coded(const TextColumn& column, EventRange rows, std::size_t max_byte_count,
+                           PackedWriter& writer) {
   const std::size_t row_count = rows.end - rows.begin;
   PackedValues prefix_sizes;  // Not initialized, like the next.
   PackedValues sizes;
   std::string_view previous;
+  std::size_t byte_count = 0;
   for (std::size_t row = 0; row < row_count; ++row) {
     const std::string_view value = column[rows.begin + row];
     prefix_sizes[row] = std::ranges::mismatch(value, previous).in1 - value.begin();
     sizes[row] = std::ssize(value);
     previous = value;
+    byte_count += value.size() - prefix_sizes[row];
+    if (byte_count > max_byte_count) return false;
   }
   writer.write_varint(kFrontCodingCode);
   writer.write_column(std::span(sizes).first(row_count));
@@ -194,6 +215,34 @@ void write_front_coded(const TextColumn& column, EventRange rows, PackedWriter& 
   for (std::size_t row = 0; row < row_count; ++row) {
     writer.write_text(column[rows.begin + row].substr(prefix_sizes[row]));
   }
+  return true;
+}
+
+// Returns false, and writes nothing, if no alphabet fits.
+bool try_write_heads_and_tails(const TextColumn& column, EventRange rows, PackedWriter& writer) {
+  const std::size_t code_offset = writer.get_size();
+  writer.write_varint(kPackedHeadsCode);
+  TextColumn tails;
+  if (!try_write_heads(column, rows, writer, tails)) {
+    writer.erase_bytes(code_offset, writer.get_size());
+    return false;
+  }
+  if (tails.empty()) {
+    writer.write_varint(kAbsentCode);
+  } else if (!try_write_patterns(tails, {0, tails.size()}, writer)) {
+    try_write_front_coded(tails, {0, tails.size()}, SIZE_MAX, writer);
+  }
+  return true;
+}
+
+// Writes the shorter of the two forms without patterns.
+void write_unsplit_texts(const TextColumn& column, EventRange rows, PackedWriter& writer) {
+  const std::size_t begin = writer.get_size();
+  const bool is_packed = try_write_heads_and_tails(column, rows, writer);
+  const std::size_t middle = writer.get_size();
+  if (!try_write_front_coded(column, rows, is_packed ? middle - begin : SIZE_MAX, writer) || !is_packed) return;
+  const std::size_t end = writer.get_size();
+  end - middle <= middle - begin ? writer.erase_bytes(begin, middle) : writer.erase_bytes(middle, end);
 }
 
 void read_front_coded(PackedReader& reader, std::size_t row_count, TextColumn& column) {
@@ -271,18 +320,17 @@ void read_patterns(PackedReader& reader, std::uint64_t code, std::size_t row_cou
   append(patterns, std::span(indices).first(row_count), numbers, column);
 }
 
+// `code` is below kPackedHeadsCode.
+void read_whole_texts(PackedReader& reader, std::uint64_t code, std::size_t row_count, TextColumn& column) {
+  if (code == kFrontCodingCode) read_front_coded(reader, row_count, column);
+  if (code >= kFirstPatternCode) read_patterns(reader, code, row_count, column);
+}
+
 }  // namespace
 
 void write_texts(const TextColumn& column, EventRange rows, PackedWriter& writer) {
   if (column.empty()) return writer.write_varint(kAbsentCode);
-  const std::size_t row_count = rows.end - rows.begin;
-  std::array<TextPattern, kMaxPatternCount> table;  // Not initialized, like the next two.
-  PackedValues indices;
-  PackedValues numbers;
-  const std::span<const TextPattern> patterns = split_texts(
-      column, rows, std::span(table).first(get_max_pattern_count(row_count)), indices.data(), numbers.data());
-  if (patterns.empty()) return write_front_coded(column, rows, writer);
-  write_patterns(patterns, std::span(indices).first(row_count), std::span(numbers).first(row_count), writer);
+  if (!try_write_patterns(column, rows, writer)) write_unsplit_texts(column, rows, writer);
 }
 
 void write_texts(const TextValues& values, EventRange rows, PackedWriter& writer) {
@@ -300,7 +348,7 @@ void write_texts(const TextValues& values, EventRange rows, PackedWriter& writer
     TextColumn column;
     std::string buffer;
     for (std::size_t row = rows.begin; row < rows.end; ++row) column.push_back(values.get_text(row, buffer));
-    return write_front_coded(column, {0, row_count}, writer);
+    return write_unsplit_texts(column, {0, row_count}, writer);
   }
   if (used_count == values.patterns.size()) return write_patterns(values.patterns, indices, numbers, writer);
   std::array<TextPattern, kMaxPatternCount> patterns;  // Not initialized, like the next two.
@@ -316,11 +364,14 @@ void write_texts(const TextValues& values, EventRange rows, PackedWriter& writer
 }
 
 void read_texts(PackedReader& reader, std::size_t row_count, TextColumn& column, std::size_t column_row_count) {
-  const std::uint64_t code = reader.read_varint(kVariantCodeOffset + 2 * kMaxPatternCount + 1);
+  const std::uint64_t code = reader.read_varint(kPackedHeadsCode);
   if (code == kAbsentCode && column.empty()) return;
   while (column.size() < column_row_count + (code == kAbsentCode ? row_count : 0)) column.push_back({});
-  if (code == kFrontCodingCode) read_front_coded(reader, row_count, column);
-  if (code >= kFirstPatternCode) read_patterns(reader, code, row_count, column);
+  if (code != kPackedHeadsCode) return read_whole_texts(reader, code, row_count, column);
+  const PackedHeads heads(reader, row_count);
+  TextColumn tails;
+  read_whole_texts(reader, reader.read_varint(kPackedHeadsCode - 1), row_count, tails);
+  heads.append_texts(tails, column);
 }
 
 }  // namespace rankscan::replay

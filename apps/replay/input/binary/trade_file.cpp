@@ -15,6 +15,7 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::uint32_t kUnreleasedVersion = 8;
+constexpr std::uint32_t kFirstSegmentVersion = 9;  // It differs from the next only in that no run has packed heads.
 constexpr std::uint64_t kHostReadAheadBytes = 32 << 20;
 
 // A conversion first writes a header with only its prefix and the segment size.
@@ -23,7 +24,7 @@ void check_is_complete(const File& file, std::uint32_t version) {
     read_exactly(file, 0, std::as_writable_bytes(std::span(&header, 1)));
     return header.header_checksum == 0 && header.fingerprint == 0;
   };
-  if (version == kTradeFileVersion ? has_no_checksum(TradeFileHeader()) : has_no_checksum(LegacyTradeFileHeader())) {
+  if (version >= kFirstSegmentVersion ? has_no_checksum(TradeFileHeader()) : has_no_checksum(LegacyTradeFileHeader())) {
     throw InputError(fmt::format(
         "{} is incomplete: its conversion has not finished; if it was interrupted, delete the file and convert again",
         file.get_name()));
@@ -44,7 +45,7 @@ TradeFileParts open_trade_file(const std::filesystem::path& path) {
         fmt::format("{} has the unreleased format version {}; convert it again", file->get_name(), version));
   }
   check_is_complete(*file, version);
-  if (version < kTradeFileVersion) return open_legacy_trade_file(file);
+  if (version < kFirstSegmentVersion) return open_legacy_trade_file(file);
   const auto header = read_header<TradeFileHeader>(*file);
   check_segment_layout(*file, header.segments);
   check_file_size(*file, header.file_bytes);

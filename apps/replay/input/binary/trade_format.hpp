@@ -13,7 +13,7 @@ namespace rankscan::replay {
 
 // The first byte is not text, and the line end detects a transfer in text mode.
 inline constexpr std::array<char, 8> kTradeFileMagic{'\x89', 'R', 'S', 'T', 'R', 'D', '\r', '\n'};
-inline constexpr std::uint32_t kTradeFileVersion = 9;
+inline constexpr std::uint32_t kTradeFileVersion = 10;
 
 struct TradeFileHeader {
   FormatPrefix format{kTradeFileMagic, kTradeFileVersion};

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 #include "random_events.hpp"
@@ -54,6 +55,92 @@ TEST(EventRun, KeepsKeysWhosePatternsDifferInFewBytes) {
     std::vector<std::byte> bytes;
     append_event_run(batch, {0, batch.events.size()}, bytes);
     ASSERT_EQ(decode_runs(bytes).annotations, batch.annotations) << trial;
+  }
+}
+
+// Replaces each '?' of `shape` by a character of `alphabet`.
+std::string draw_key(std::mt19937_64& random, std::string shape, std::string_view alphabet) {
+  for (char& character : shape) character = character == '?' ? alphabet[random() % alphabet.size()] : character;
+  return shape;
+}
+
+// Returns the size of the run, whose events take a few bytes in all.
+std::size_t encode_and_compare_keys(const TextColumn& keys) {
+  const EventBatch batch{.events = std::vector<Event>(keys.size()), .annotations = {.keys = keys}};
+  std::vector<std::byte> bytes;
+  append_event_run(batch, {0, keys.size()}, bytes);
+  EXPECT_EQ(decode_runs(bytes).annotations, batch.annotations);
+  return bytes.size();
+}
+
+constexpr std::string_view kHexDigits = "0123456789abcdef";
+constexpr std::string_view kBase32Digits = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+constexpr std::string_view kBase62Digits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+
+TEST(EventRun, KeepsRandomKeysOfAnyShape) {
+  std::mt19937_64 random(5);
+  const std::array<std::string_view, 7> alphabets{
+      kHexDigits, "0123456789ABCDEF", kBase32Digits, kBase62Digits, "0123456789", "0f-_", "0123456789abcdef\xff"};
+  for (int trial = 0; trial < 3000 && !HasFailure(); ++trial) {
+    const std::string_view constants = std::array{"-", "?", "??????-", "?/\xe4"}[random() % 4];
+    const std::string shape = draw_key(random, std::string(random() % 100, '?'), constants) + "??";
+    const std::size_t max_cut_bytes = trial % 3 == 0 ? random() % (shape.size() + 1) : 0;
+    const std::array<std::string, 4> tails{"", "\x1fXNYS", "\x1f????????\x1f?", "\x1f" + shape};
+    const std::size_t first_tail = random() % tails.size();
+    const std::size_t tail_count = 1 + random() % (tails.size() - first_tail);
+    const std::string_view alphabet = alphabets[random() % alphabets.size()];
+    TextColumn keys;
+    for (std::size_t row_count = 1 + random() % (trial % 10 == 0 ? 300 : 40); keys.size() < row_count;) {
+      const std::string head = shape.substr(0, shape.size() - random() % (max_cut_bytes + 1));
+      keys.push_back(draw_key(random, head + tails[first_tail + random() % tail_count], alphabet));
+    }
+    encode_and_compare_keys(keys);
+  }
+}
+
+TEST(EventRun, StoresARandomKeyWithItsVenueInUnderTwoBytesMoreThanItsRandomBits) {
+  std::mt19937_64 random(6);
+  const std::array<std::tuple<std::string, std::string_view, std::size_t>, 4> forms{
+      {{"????????????????", kHexDigits, 4},
+       {"????????"
+        "-????"
+        "-4???"
+        "-????"
+        "-????????????",
+        kHexDigits, 4},
+       {"01JB????????????????", kBase32Digits, 5},
+       {"ex:????????????", kBase62Digits, 6}}};
+  for (const auto& [shape, alphabet, bit_count] : forms) {
+    TextColumn keys;
+    while (keys.size() < 37) {
+      keys.push_back(draw_key(random, shape, alphabet) + '\x1f' + std::array{"XNYS", "XNAS", "BATS"}[random() % 3]);
+    }
+    EXPECT_LT(8 * encode_and_compare_keys(keys), 37 * (std::ranges::count(shape, '?') * bit_count + 16)) << shape;
+  }
+}
+
+TEST(EventRun, RefusesOrDecodesEachChangedByteOfRandomKeys) {
+  std::mt19937_64 random(7);
+  EventBatch batch{.events = std::vector<Event>(9)};
+  for (std::size_t row = 0; row < 9; ++row) {
+    batch.annotations.keys.push_back(draw_key(random,
+                                              "k????"
+                                              "-????" +
+                                                  std::string(8 + row, '?') + "\x1fXNYS",
+                                              kHexDigits));
+  }
+  std::vector<std::byte> original;
+  append_event_run(batch, {0, 9}, original);
+  for (std::size_t index = std::size_t{3} * 256; index < original.size() * 256;
+       ++index) {  // The first bytes are the run's sizes.
+    std::vector<std::byte> bytes = original;
+    bytes[index / 256] = static_cast<std::byte>(index);
+    try {
+      const std::size_t key_count = decode_runs(bytes).annotations.keys.size();
+      ASSERT_TRUE(key_count == 0 || key_count == 9) << index;
+    } catch (const InputError&) {
+      ASSERT_NE(bytes, original);
+    }
   }
 }
 

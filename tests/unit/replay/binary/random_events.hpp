@@ -42,7 +42,7 @@ inline TextColumn draw_text_column(std::mt19937_64& random, std::size_t row_coun
   std::vector<std::string> parts(1 + random() % 4);
   for (std::string& part : parts) part = draw_text(random() % 2 == 0 ? "a\0"sv : "/:09\xb0\xff"sv, 18);
   const std::string first_digits = draw_text("0123456789", 20);
-  const std::uint64_t shape = random() % 6;
+  const std::uint64_t shape = random() % 7;
   TextColumn column;
   for (std::size_t row = 0; row < row_count && shape != 0; ++row) {
     std::string value = parts[random() % parts.size()];
@@ -50,6 +50,7 @@ inline TextColumn draw_text_column(std::mt19937_64& random, std::size_t row_coun
     if (shape == 3) value += std::to_string(random() % 1000) + parts[random() % parts.size()];
     if (shape == 4) value += draw_text("09az\0"sv, 30);
     if (shape == 5) value += std::to_string(row) + "\x1f" + first_digits;
+    if (shape == 6) value.insert(0, draw_text("0123456789abcdef", 20) + "\x1f");
     column.push_back(value);
   }
   return column;
