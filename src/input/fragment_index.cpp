@@ -1,8 +1,8 @@
 #include "input/fragment_index.hpp"
 
 #include "base/field_codec.hpp"
+#include "storage/boot_hash.hpp"
 #include "storage/format/checksum.hpp"
-#include "system/process_info.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -18,14 +18,9 @@ struct BatchHeader {
 
 }  // namespace
 
-std::uint64_t get_boot_hash() {
-  static const std::uint64_t hash = storage::hash_text(get_boot_id());
-  return hash;
-}
-
 std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised) {
   const Bytes body = std::as_bytes(entries);
-  const std::uint64_t boot_hash = is_synchronised ? kAnyBoot : get_boot_hash();
+  const std::uint64_t boot_hash = is_synchronised ? kAnyBoot : storage::get_boot_hash();
   std::vector<std::byte> bytes =
       encode_fields(BatchHeader{boot_hash, entries.size(), storage::compute_checksum(body, boot_hash)});
   bytes.insert(bytes.end(), body.begin(), body.end());
@@ -40,7 +35,7 @@ void decode_index(Bytes bytes, const std::function<bool(const IndexEntry&)>& vis
     const Bytes body = reader.get_remaining_bytes().first(header.entry_count * sizeof(IndexEntry));
     if (storage::compute_checksum(body, header.boot_hash) != header.checksum) break;
     bytes = bytes.subspan(sizeof header + body.size());
-    if (header.boot_hash != kAnyBoot && header.boot_hash != get_boot_hash()) continue;
+    if (header.boot_hash != kAnyBoot && header.boot_hash != storage::get_boot_hash()) continue;
     FieldReader body_reader(body);
     for (IndexEntry entry; body_reader.read(entry);) {
       if (entry.header.is_valid() && !visit(entry)) return;

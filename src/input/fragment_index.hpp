@@ -14,8 +14,6 @@ struct IndexEntry {
   std::uint64_t offset = 0;  // Of the header, in the cell file.
 };
 
-// Equal for the processes of one machine, until it restarts.
-[[nodiscard]] std::uint64_t get_boot_hash();
 // Fragments that are not synchronised count only until the machine restarts.
 [[nodiscard]] std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised);
 // Passes the entries that count to `visit`, up to the first incomplete or damaged batch, or until it returns false.

@@ -54,9 +54,8 @@ std::vector<std::vector<std::size_t>> list_failure_domains(const HostLayout& lay
   for (std::size_t host = 0; host < copies.size(); ++host) {
     const std::uint64_t boot_hash = layout.leaders[host].boot_hash;
     const std::uint64_t inode = copies[host].directory_inode;
-    domains[0].push_back(boot_hash == 0 ? host : machines.try_emplace(boot_hash, host).first->second);
-    domains[1].push_back(
-        boot_hash == 0 || inode == 0 ? host : directories.try_emplace({boot_hash, inode}, host).first->second);
+    domains[0].push_back(machines.try_emplace(boot_hash, host).first->second);
+    domains[1].push_back(inode == 0 ? host : directories.try_emplace({boot_hash, inode}, host).first->second);
     domains[2].push_back(host);
   }
   domains.erase(std::unique(domains.begin(), domains.end()), domains.end());

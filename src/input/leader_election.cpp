@@ -5,7 +5,7 @@
 #include "base/field_codec.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
-#include "input/fragment_index.hpp"
+#include "storage/boot_hash.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -21,7 +21,7 @@ struct Candidate {
   bool is_draining = false;
   bool has_sets = false;
   std::optional<ServerAddress> server{};
-  std::uint64_t boot_hash = get_boot_hash();
+  std::uint64_t boot_hash = storage::get_boot_hash();
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_index, self.priority, self.process_id, self.rank, self.host_id, self.is_draining,

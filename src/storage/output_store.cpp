@@ -10,10 +10,9 @@
 #include "base/assert.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
-#include "storage/format/checksum.hpp"
+#include "storage/boot_hash.hpp"
 #include "storage/format/partition_groups.hpp"
 #include "system/diagnostic.hpp"
-#include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::storage {
@@ -38,7 +37,7 @@ Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
                           (restart_count != nullptr && std::atoi(restart_count) > 0),
           .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,
           .has_mark = keys.has_marks(),
-          .boot_hash = get_boot_id().empty() ? 0 : hash_text(get_boot_id())};
+          .boot_hash = get_boot_hash()};
 }
 
 std::uint32_t get_copy_count(const OutputOptions& options) {

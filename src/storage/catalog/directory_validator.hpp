@@ -18,7 +18,7 @@ struct Launch {
   bool is_restarted = false;  // An earlier process of this job may have created the directory.
   std::uint64_t job_id = 0;   // Like `id`, but equal for all launchers of the job, even later ones. 0 if there is none.
   bool has_mark = false;      // A mark tells which loop of the program this is.
-  std::uint64_t boot_hash = 0;  // Equal for the launchers of one machine. 0 if it is unknown.
+  std::uint64_t boot_hash = 0;  // See get_boot_hash().
 };
 
 struct OpenedDirectories {
