@@ -15,5 +15,9 @@ can follow. The outcome's audit fails the job only if a whole copy set is gone.
 | Fail unless every copy's host answers | It moves the last check from the barrier to the audit, and a host can still be lost between that and the exit. A host that is only paused then fails a complete night. It also ends the promise that a declared job survives the loss of one host, which `CommittedOutput.SurvivesTheLossOfOneHostOfEachCopySet` and `ClusterFinishedLoop.*` assert |
 | Fail only if a running host reports its disk as replaced | The same promise, for `ClusterFinishedLoop.ItsOutputSurvivesADiskThatIsReplacedUnderARunningHost` |
 
-**Open.** The behaviour is unchanged. A loss after that barrier leaves one copy with status 0, like a loss just after the
+**No protocol can promise two copies at the exit.** Suppose that host A exits with 0 at time t in a run without faults, and that B has a copy. The last message from B that has influenced A was sent
+at some s < t, because messages take time. In a second run B is destroyed between s and t. A has received the same messages, so it exits with 0, and that copy is gone. A further round only moves s and t.
+So status 0 can mean no more than that both copies existed at the last agreement. A third copy would keep two after one such loss, and `--output-copies 3` gives that.
+
+**Limit.** The behaviour is unchanged. A loss after that barrier leaves one copy with status 0, like a loss just after the
 exit, and a resume restores the other. So does any loss after a loop without that option has returned.

@@ -45,7 +45,12 @@ void FileCatalog::configure(Manifest manifest, std::function<bool(std::uint32_t)
   if (manifest.run_id != manifest_.run_id) clear();
   manifest_ = std::move(manifest);
   includes_partition_ = std::move(includes_partition);
-  for (auto& [name, file] : files_) file.may_hide_error = true;
+  for (auto& [name, file] : files_) {
+    file.may_hide_error = true;
+    const auto first_later = std::ranges::find_if(
+        file.segments, [step = file.synced_step](const Segment& segment) { return segment.steps.end > step; });
+    if (first_later != file.segments.end()) file.synced_bytes = std::min(file.synced_bytes, first_later->begin_offset);
+  }
 }
 
 void FileCatalog::scan_files(const Scan& scan) {
@@ -108,6 +113,7 @@ bool FileCatalog::scan_file(const std::string& name, CatalogFile& file, const Sc
     }
     file.synced_bytes = file.listed_bytes;
   }
+  if (scan.depth >= ScanDepth::kSync) file.synced_step = scan.depth == ScanDepth::kSync ? scan.step : UINT64_MAX;
   return read_segments(reader, file, scan);
 }
 

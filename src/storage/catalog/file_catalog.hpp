@@ -41,7 +41,7 @@ enum class ScanDepth : std::uint8_t {
   // sees for the first time it also verifies those from `step` on.
   kList,
   kVerify,  // Also reads their extents, and forgets the corrupt blocks.
-  kSync,    // Also synchronises the files.
+  kSync,    // Also synchronises the files, whose writers have synchronised the steps before `step`.
   // No process is appending, so a file whose change time alone differs was modified. It is read again.
   kSyncQuiescent
 };
@@ -72,6 +72,9 @@ class FileCatalog {
     FileStatus status;  // When the size last changed.
     std::uint64_t listed_bytes = 0;
     std::uint64_t synced_bytes = 0;
+    // The writer's own fsync has succeeded for the steps before it. For later ones it may have failed just before the
+    // catalog's, so the next epoch does not count them as synchronised.
+    std::uint64_t synced_step = 0;
     bool is_foreign = false;  // It has a block of another run.
     // Its writer may have died after its fsync had taken the only report of a failed write-back. The blocks beyond
     // synced_bytes are then read again after the next synchronisation, which keeps that read out of the failover.

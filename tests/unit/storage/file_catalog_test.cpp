@@ -64,6 +64,37 @@ TEST(FileCatalog, ABlockThatWasReadBackBeforeItsWriterDiedIsReadAgainAfterItsSyn
   EXPECT_EQ(ranges.front().end_step, 1);
 }
 
+// The scan of a periodic checkpoint also synchronises later blocks, while their writer may be in the fsync of the
+// commit.
+TEST(FileCatalog, ABlockAfterTheCheckpointIsReadAgainIfItsWritersFsyncMayHaveTakenTheErrorFirst) {
+  const auto disk = std::make_shared<test::ModelDisk>();
+  test::ModelFileSystem file_system(disk);
+  const Directory directory(file_system, "/output");
+  directory.create();
+  PartWriter writer(directory, PartKind::kOutput);
+  FileCatalog catalog(directory);
+  const auto begin_epoch = [&] {
+    catalog.configure({.step_count = 9}, [](std::uint32_t /*partition*/) { return true; });
+  };
+  begin_epoch();
+  BlockBuffer block;
+  for (const std::uint64_t step : {0, 1}) {
+    block.reset(step);
+    block.close_extent();
+    writer.append_block(block, 0, 1);
+    if (step == 0) writer.sync_files();
+  }
+  catalog.scan_files({ScanDepth::kVerify, 2});
+  disk->fail_writeback(disk->list_paths("/output/part-").at(0), kBlockAlignment);
+  ASSERT_THROW(writer.sync_files(), std::system_error);
+  catalog.scan_files({ScanDepth::kSync, 1});
+  begin_epoch();
+  catalog.scan_files({ScanDepth::kSyncQuiescent, 2});
+  const std::vector<CommittedRange> ranges = catalog.list_ranges(true);
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges.front().end_step, 1);
+}
+
 // After an abort, ext4 answers each fsync with EROFS.
 TEST(FileCatalog, AnAbortedFileSystemMakesNothingDurable) {
   test::ModelFileSystem file_system(std::make_shared<test::ModelDisk>());
