@@ -56,6 +56,16 @@ RunStart find_start_of_blocks(const Directory& directory, const std::vector<std:
   return {};
 }
 
+// Renames the manifest if it is that of `run_id`. The new name is chosen before the manifest is read, so a concurrent
+// job that replaces the manifest after that read has taken the same name, and the rename fails.
+void retire_manifest(const Directory& directory, std::uint64_t run_id) {
+  const std::string first_name = fmt::format("{}.{:016x}", kManifestName, run_id);
+  std::string name = first_name;
+  for (int index = 1; directory.read_status(name); ++index) name = fmt::format("{}.{}", first_name, index);
+  const std::optional<Manifest> manifest = read_manifest(directory);
+  if (manifest && manifest->get_start().run_id == run_id) directory.rename_exclusively(kManifestName, name);
+}
+
 }  // namespace
 
 struct DirectoryValidator::LeaderReport {
@@ -319,12 +329,7 @@ void DirectoryValidator::supersede_earlier_runs(Findings& findings) const {
   }
   if (!has_earlier_run) return;
   io_.run_task([directory = directory_, own_run_id] {
-    const std::optional<std::vector<std::byte>> content =
-        own_run_id ? directory->read_file(kManifestName) : std::nullopt;
-    // A concurrent job may have replaced the manifest since the inspection, or may do so while the copy is written.
-    if (!content || decode_manifest(*content, directory->get_path()).get_start().run_id != *own_run_id) return;
-    directory->publish_file(fmt::format("{}.{:016x}", kManifestName, *own_run_id), *content);
-    if (directory->read_file(kManifestName) == content) directory->remove_file(kManifestName);
+    if (own_run_id) retire_manifest(*directory, *own_run_id);
   });
 }
 

@@ -224,6 +224,15 @@ void Directory::publish_file(std::string_view name, std::span<const std::byte> c
   sync();
 }
 
+void Directory::rename_exclusively(std::string_view name, std::string_view new_name) const {
+  const std::string path = get_path(name);
+  run_operation("rename", path, EEXIST, [&](FileSystem& file_system) {
+    const FileSystem::Result result = file_system.rename_exclusively(path, get_path(new_name));
+    return result == -ENOENT ? 0 : result;
+  });
+  sync();
+}
+
 void Directory::remove_file(std::string_view name) const {
   const std::string path = get_path(name);
   run_operation("remove", path, ENOENT, [&](FileSystem& file_system) { return file_system.remove_file(path); });

@@ -87,6 +87,8 @@ class Directory {
   // Atomically and durably creates a file with this content.
   void publish_file(std::string_view name, std::span<const std::byte> content,
                     ExistingFile existing = ExistingFile::kKeep) const;
+  // Durably. It does nothing if `name` is missing or `new_name` exists.
+  void rename_exclusively(std::string_view name, std::string_view new_name) const;
   void remove_file(std::string_view name) const;
   // Makes the directory's entries durable.
   void sync() const;

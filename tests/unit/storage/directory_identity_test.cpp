@@ -1,6 +1,6 @@
 // Which directories a job takes for those of its run, and for one and the same.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "storage/merged_output.hpp"
 #include "unit/storage/model_job.hpp"
@@ -174,45 +174,39 @@ TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskIsRe
   EXPECT_TRUE(has_other_job);
 }
 
-// Two jobs supersede one run. The second runs before each file operation of the first in turn, among those that precede
-// or follow the first job's copy of the earlier manifest. Returns how often the second job's manifest is lost.
-int count_lost_manifests(bool is_after_copy) {
-  const std::string path = "/data/output/manifest.json";
-  int lost_count = 0;
-  int race_count = 0;
-  for (std::uint64_t index = 0; index < 30; ++index) {
-    const auto disk = std::make_shared<ModelDisk>();
-    const ModelJobConfig config{.disks = {disk}, .hosts = {0}, .resume = true, .has_identity = false};
-    run_until_step(config, 4);
-    const auto earlier_manifest = disk->read_files().at(path);
-    auto other_manifest = earlier_manifest;
-    ModelJob job(config);
-    job.inject_fault(0, index, [&] {
-      const auto files = disk->read_files();
-      const bool has_copy = std::ranges::any_of(disk->list_paths(path + "."),
-                                                [](const std::string& name) { return !name.ends_with(".tmp"); });
-      if (has_copy != is_after_copy || !files.contains(path) || files.at(path) != earlier_manifest) return 0;
-      run_until_step(config, 4);
-      other_manifest = disk->read_files().at(path);
-      ++race_count;
-      return 0;
-    });
-    std::ignore = job.run();
-    const auto is_other_manifest = [&](const auto& file) { return file.second == other_manifest; };
-    if (std::ranges::none_of(disk->read_files(), is_other_manifest)) ++lost_count;
-  }
-  EXPECT_GT(race_count, 0);
-  return lost_count;
-}
-
+// Two jobs supersede one run. The second runs before each file operation of the first in turn, until the first has
+// retired the earlier manifest. Release 0.4.0 leaves a copy of that manifest if it is killed before the removal.
 TEST(DirectoryIdentity, AJobThatSupersedesARunKeepsTheManifestOfAConcurrentJob) {
-  EXPECT_EQ(count_lost_manifests(false), 0);
-}
-
-// No system call removes a file only if it is unchanged.
-TEST(KnownIssueDirectoryIdentity, AJobKeepsAManifestThatIsReplacedBetweenItsLastReadAndItsRemoval) {
-  const int lost_count = count_lost_manifests(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  const std::string path = "/data/output/manifest.json";
+  for (const bool has_copy : {false, true}) {
+    int race_count = 0;
+    for (std::uint64_t index = 0; index < 30; ++index) {
+      const auto disk = std::make_shared<ModelDisk>();
+      const ModelJobConfig config{.disks = {disk}, .hosts = {0}, .resume = true, .has_identity = false};
+      run_until_step(config, 4);
+      const auto earlier_manifest = disk->read_files().at(path);
+      if (has_copy) {
+        ModelFileSystem file_system(disk);
+        const storage::Directory directory(file_system, kModelDirectory);
+        directory.publish_file(fmt::format("manifest.json.{:016x}", storage::read_manifest(directory).value().run_id),
+                               earlier_manifest);
+      }
+      auto other_manifest = earlier_manifest;
+      ModelJob job(config);
+      job.inject_fault(0, index, [&] {
+        const auto files = disk->read_files();
+        if (!files.contains(path) || files.at(path) != earlier_manifest) return 0;
+        run_until_step(config, 4);
+        other_manifest = disk->read_files().at(path);
+        ++race_count;
+        return 0;
+      });
+      const Status status = job.run();
+      EXPECT_TRUE(status.ok() || other_manifest != earlier_manifest) << status.message();
+      EXPECT_THAT(disk->read_files(), testing::Contains(testing::Pair(testing::_, other_manifest))) << index;
+    }
+    EXPECT_THAT(race_count, testing::AllOf(testing::Gt(0), testing::Lt(30)));
+  }
 }
 
 TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {

@@ -285,7 +285,7 @@ Result ModelFileSystem::create_directory(const std::string& path) {
 
 Result ModelFileSystem::move_inode(const std::string& old_path, const std::string& new_path) {
   if (!disk_->names_.contains(old_path)) return -ENOENT;
-  EXPECT_EQ(disk_->names_.at(old_path)->creator, this) << old_path;
+  EXPECT_TRUE(disk_->names_.at(old_path)->creator == this || old_path.ends_with("/manifest.json")) << old_path;
   disk_->names_[new_path] = disk_->names_.extract(old_path).mapped();
   return 0;
 }
@@ -303,7 +303,7 @@ Result ModelFileSystem::remove_file(const std::string& path) {
   return run_operation([&] {
     if (!disk_->names_.contains(path)) return -ENOENT;
     const void* const creator = disk_->names_.extract(path).mapped()->creator;
-    EXPECT_TRUE(creator == this || path.ends_with("/manifest.json")) << path;
+    EXPECT_EQ(creator, this) << path;
     return 0;
   });
 }

@@ -73,8 +73,8 @@ class ModelDisk {
   std::set<std::string> truncated_paths_;
 };
 
-// One process's view of a disk. It fails the test if the process removes or renames a file of another, other
-// than the manifest of a superseded run.
+// One process's view of a disk. It fails the test if the process removes a file of another, or renames one
+// other than the manifest of a superseded run.
 class ModelFileSystem final : public storage::FileSystem {
  public:
   explicit ModelFileSystem(std::shared_ptr<ModelDisk> disk) : disk_(std::move(disk)) {}
