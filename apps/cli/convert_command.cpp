@@ -32,9 +32,9 @@ struct ConvertOptions {
   LaunchOptions launch{.rank_count = 0, .is_idempotent = true};
 };
 
-void print_summary(const replay::EventSummary& summary) {
-  fmt::print("events: {}, books: {}, fingerprint: {:016x}\n", summary.event_count, summary.book_names.size(),
-             summary.fingerprint);
+void print_summary(const replay::EventTotals& totals) {
+  fmt::print("events: {}, books: {}, fingerprint: {:016x}\n", totals.event_count, totals.book_count,
+             totals.fingerprint);
 }
 
 replay::EventSummary convert_to_file(const ConvertOptions& options, const std::string& output_path) {
@@ -67,7 +67,7 @@ int run_conversion(ConvertOptions options, bool is_generated) {
   options.shards.partition_count = options.launch.rank_count;
   if (options.launch.node_count == 0 && options.launch.virtual_node_count == 0) {
     options.files.limits.thread_count = options.launch.core_count;
-    print_summary(options.launch.rank_count == 0 ? convert_to_file(options, options.paths.back())
+    print_summary(options.launch.rank_count == 0 ? convert_to_file(options, options.paths.back()).get_totals()
                                                  : convert_to_shards(options.files, options.shards));
     return EXIT_SUCCESS;
   }
@@ -75,7 +75,7 @@ int run_conversion(ConvertOptions options, bool is_generated) {
   const int exit_status = launch_conversion(options.files, options.shards, options.launch);
   // A spare that has had no rank has no shards.
   if (exit_status == EXIT_SUCCESS && DataSet::is_committed(options.shards.directory)) {
-    print_summary(replay::describe_event_set(DataSet::open_local(options.shards.directory)).summary);
+    print_summary(replay::describe_event_set(DataSet::open_local(options.shards.directory)).totals);
   }
   return exit_status;
 }

@@ -131,6 +131,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   prepare_stored_run(config, launch.rank_count, source.has_value());
   // A stored run refuses other events.
   if (delivered_files_ && !options.has_path_list && !config.stored_run.has_run) require_all_hosts_by_default(launch);
+  input.cache_path = shared_files_.emplace_back(File::create_in_memory("the ranks' cache")).get_descriptor_path();
 }
 
 void PreparedInput::prepare_trades(const replay::TradeInput& files, replay::ReplayConfig& config) {

@@ -25,6 +25,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--input-id", config.input.input_id);
   visit("--fingerprint", config.input.fingerprint_alias.current);
   visit("--chained-fingerprint", config.input.fingerprint_alias.chained);
+  visit("--cache", config.input.cache_path);
   visit("--input-form", config.input_form);
   visit("--trade-input", config.trade_input_file);
   visit("--manifest", config.manifest_file);

@@ -88,7 +88,7 @@ replay::IngestedInput write_shards(Communicator& communicator, const replay::Tra
 
 // The job's result, which its outcome carries to the hosts without ranks. All results have one length.
 std::string format_result(const replay::IngestedInput& shards) {
-  return fmt::format("{:016x}{:016x}", replay::get_input_id(shards.summary), shards.events.get_fingerprint());
+  return fmt::format("{:016x}{:016x}", replay::get_input_id(shards.totals), shards.events.get_fingerprint());
 }
 
 // It does not truncate the file, which another process may be reading.
@@ -145,7 +145,7 @@ int run_worker(const std::string& options_path) {
 
 }  // namespace
 
-replay::EventSummary convert_to_shards(const replay::TradeInput& input, const ShardOptions& options) {
+replay::EventTotals convert_to_shards(const replay::TradeInput& input, const ShardOptions& options) {
   if (!list_entries(options.directory).empty()) throw_not_empty(options.directory);
   const bool is_new = fs::create_directories(options.directory);
   const fs::path lock_path = lock_directory(options.directory);
@@ -153,8 +153,8 @@ replay::EventSummary convert_to_shards(const replay::TradeInput& input, const Sh
     if (is_new) sync_parent_directory(fs::canonical(options.directory));
     const replay::WorkDirectory work_directory;
     Communicator communicator = replay::connect_local_job();
-    replay::EventSummary summary =
-        write_shards(communicator, input, options, work_directory.get_path() / "scratch").summary;
+    replay::EventTotals summary =
+        write_shards(communicator, input, options, work_directory.get_path() / "scratch").totals;
     fs::remove(lock_path);
     return summary;
   } catch (...) {

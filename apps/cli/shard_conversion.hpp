@@ -34,7 +34,7 @@ struct ShardOptions {
 };
 
 // If it fails, it removes what it has written.
-[[nodiscard]] replay::EventSummary convert_to_shards(const replay::TradeInput& input, const ShardOptions& options);
+[[nodiscard]] replay::EventTotals convert_to_shards(const replay::TradeInput& input, const ShardOptions& options);
 
 // Runs a job with one rank on each host, and returns its exit status.
 [[nodiscard]] int launch_conversion(const replay::TradeInput& input, const ShardOptions& options,

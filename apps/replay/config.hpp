@@ -32,6 +32,7 @@ struct InputConfig {
   std::uint32_t host_count = 1;  // With which the job was launched.
   std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
   FingerprintAlias fingerprint_alias{};
+  std::string cache_path{};                          // Of this host's file for load_cached_array, or empty.
   std::shared_ptr<const IngestedInput> event_set{};  // The job's. It takes the place of trade_file.
 
   [[nodiscard]] bool is_generated() const noexcept { return trade_file.empty() && !event_set; }

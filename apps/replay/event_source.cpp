@@ -3,13 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <unordered_map>
+#include <array>
 
 #include "replay/hash.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/event_set_reader.hpp"
-#include "replay/input/input_error.hpp"
 #include "replay/input/trade_input.hpp"
 #include "replay/reconciliation/input_history.hpp"
 
@@ -20,13 +19,15 @@ class GeneratedEvents final : public EventReader {
  public:
   explicit GeneratedEvents(const InputConfig& config)
       : generator_(config.seed, config.book_count),
-        summary_{config.event_count, hash_object(config.seed, EventGenerator::kVersion), {}} {
-    for (std::uint32_t book = 0; book < config.book_count; ++book) {
-      summary_.book_names.push_back(fmt::format("BOOK-{}", book));
-    }
-  }
+        totals_{config.event_count, hash_object(config.seed, EventGenerator::kVersion), config.book_count},
+        summary_{totals_.event_count, totals_.fingerprint, {}} {}
 
-  [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
+  [[nodiscard]] const EventSummary& get_summary() const override {
+    std::vector<std::string>& names = summary_.book_names;
+    while (names.size() < totals_.book_count) names.push_back(fmt::format("BOOK-{}", names.size()));
+    return summary_;
+  }
+  [[nodiscard]] EventTotals get_totals() const override { return totals_; }
 
  private:
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override {
@@ -40,7 +41,8 @@ class GeneratedEvents final : public EventReader {
   }
 
   EventGenerator generator_;
-  EventSummary summary_;
+  EventTotals totals_;
+  mutable EventSummary summary_;  // Without names until get_summary.
   std::vector<Event> events_;
 };
 
@@ -51,61 +53,45 @@ std::unique_ptr<EventReader> open_event_reader(const InputConfig& config, std::s
   if (config.event_set) return std::make_unique<EventSetReader>(config.event_set, std::move(stop_token));
   std::unique_ptr<EventReader> reader = open_stored_events(config.trade_file);
   if (config.input_id != 0) {
-    check_same_input(config.trade_file, reader->get_summary(), config.input_id);
+    check_same_input(config.trade_file, reader->get_totals(), config.input_id);
   }
   return reader;
 }
 
 EventSource::EventSource(const InputConfig& config, std::stop_token stop_token)
     : reader_(open_event_reader(config, std::move(stop_token))),
-      event_count_(reader_->get_summary().event_count),
-      fingerprint_(reader_->get_summary().fingerprint),
+      totals_(reader_->get_totals()),
       host_count_(config.host_count),
       opening_path_(config.opening_file),
-      book_names_(reader_->get_summary().book_names) {
-  if (fingerprint_ == config.fingerprint_alias.current) fingerprint_ = config.fingerprint_alias.chained;
+      books_(load_books(config)),
+      renumbering_({books_.get_input_books().begin(), books_.get_input_books().end()}) {
   if (config.is_generated()) {
     generator_.emplace(config.seed, config.book_count);
-  }
-  if (!config.opening_file.empty()) {
-    load_opening_books();
   }
 }
 
 std::vector<BookRow> EventSource::read_opening_rows() const {
   if (opening_path_.empty()) return {};
   std::vector<BookRow> rows = read_books_file(opening_path_);
-  adopt_composed_names(rows, get_input_book_names());
+  adopt_composed_names(rows, reader_->get_summary().book_names);
   return rows;
 }
 
-void EventSource::load_opening_books() {
-  const std::vector<BookRow> rows = read_opening_rows();
-  std::unordered_map<std::string_view, std::uint32_t> opening_indices;
-  book_names_.clear();
-  for (const BookRow& row : rows) {
-    opening_indices.emplace(row.name, book_names_.size());
-    book_names_.push_back(row.name);
-    opening_books_.push_back(row.state);
-    fingerprint_ = hash_object(row.state, hash_bytes(std::as_bytes(std::span(row.name)), fingerprint_));
-  }
-  std::vector<std::uint32_t> books;
-  for (const std::string& name : get_input_book_names()) {
-    const auto entry = opening_indices.find(name);
-    books.push_back(entry != opening_indices.end() ? entry->second : static_cast<std::uint32_t>(book_names_.size()));
-    if (entry == opening_indices.end()) book_names_.push_back(name);
-  }
-  if (book_names_.size() > kMaxBookCount) {
-    throw InputError(fmt::format("the opening books and the events together have more than {} books", kMaxBookCount));
-  }
-  renumbering_ = BookRenumbering(std::move(books));
+BookTable EventSource::load_books(const InputConfig& config) const {
+  const FingerprintAlias& alias = config.fingerprint_alias;
+  const std::uint64_t fingerprint = totals_.fingerprint == alias.current ? alias.chained : totals_.fingerprint;
+  const std::uint64_t key =
+      hash_object(std::array{fingerprint, totals_.book_count}, hash_bytes(std::as_bytes(std::span(opening_path_))));
+  return BookTable(load_cached_array<std::byte>(config.cache_path, key, [&] {
+    return BookTable::encode_books(read_opening_rows(), reader_->get_summary().book_names, fingerprint);
+  }));
 }
 
 std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState> states) const {
   std::vector<BookRow> rows = read_opening_rows();
-  rows.resize(book_names_.size());
+  rows.resize(get_book_count());
   for (std::size_t book = 0; book < rows.size(); ++book) {
-    rows[book].name = book_names_[book];
+    rows[book].name = books_.get_name(book);
     rows[book].state = states[book];
   }
   for (const auto& [book, history] : load_input_history(reader_->read_metadata()).books) {
@@ -115,26 +101,26 @@ std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState
 }
 
 std::string EventSource::get_symbol(std::size_t book) const {
-  return std::string(split_book_name(book_names_.at(book)).symbol);
+  return std::string(split_book_name(books_.get_name(book)).symbol);
 }
 
 std::string EventSource::get_account(std::size_t book) const {
-  return std::string(split_book_name(book_names_.at(book)).account);
+  return std::string(split_book_name(books_.get_name(book)).account);
 }
 
 std::vector<AffineState> EventSource::get_opening_books() const {
-  std::vector<AffineState> books = opening_books_;
-  books.resize(book_names_.size());
+  std::vector<AffineState> books(get_book_count());
+  std::ranges::copy(books_.get_opening_states(), books.begin());
   return books;
 }
 
 Int128 EventSource::get_opening_position(std::uint32_t input_book) {
   const std::uint32_t book = renumbering_.renumber_book(input_book);
-  return book < opening_books_.size() ? opening_books_[book][kPosition] : 0;
+  return book < get_opening_book_count() ? books_.get_opening_states()[book][kPosition] : 0;
 }
 
 [[gnu::hot]] void EventSource::select_cell(Bytes cell, EventRange range) {
-  if (!cell_decoder_) cell_decoder_ = std::make_unique<CellDecoder>(get_input_book_names().size());
+  if (!cell_decoder_) cell_decoder_ = std::make_unique<CellDecoder>(get_input_book_count());
   cell_decoder_->begin_cell(cell, range);
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "rankscan/affine.hpp"
+#include "replay/book_table.hpp"
 #include "replay/config.hpp"
 #include "replay/generator.hpp"
 #include "replay/input/book_renumbering.hpp"
@@ -24,39 +25,37 @@ namespace rankscan::replay {
 [[nodiscard]] std::unique_ptr<EventReader> open_event_reader(const InputConfig& config,
                                                              std::stop_token stop_token = {});
 
-// The opening books come first, in their order, and then the other books of the events. Not thread-safe.
+// The books are numbered as in a BookTable. Not thread-safe.
 class EventSource {
  public:
   explicit EventSource(const InputConfig& config, std::stop_token stop_token = {});
 
   [[nodiscard]] const std::optional<EventGenerator>& get_generator() const noexcept { return generator_; }
   [[nodiscard]] bool is_generated() const noexcept { return generator_.has_value(); }
-  [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
-  [[nodiscard]] std::size_t get_book_count() const noexcept { return book_names_.size(); }
-  [[nodiscard]] std::size_t get_opening_book_count() const noexcept { return opening_books_.size(); }
+  [[nodiscard]] std::uint64_t get_event_count() const noexcept { return totals_.event_count; }
+  [[nodiscard]] std::size_t get_book_count() const noexcept { return books_.get_book_count(); }
+  [[nodiscard]] std::size_t get_opening_book_count() const noexcept { return books_.get_opening_states().size(); }
   // The books of the events, without those that only the opening books have.
-  [[nodiscard]] const std::vector<std::string>& get_input_book_names() const noexcept {
-    return reader_->get_summary().book_names;
-  }
+  [[nodiscard]] std::size_t get_input_book_count() const noexcept { return totals_.book_count; }
   // Identifies the events and the opening books, together with the counts of the events and of their books.
-  [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
+  [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return books_.get_fingerprint(); }
   [[nodiscard]] std::string get_symbol(std::size_t book) const;
   // Empty if the books have no accounts.
   [[nodiscard]] std::string get_account(std::size_t book) const;
   // The state of every book before event 0.
   [[nodiscard]] std::vector<AffineState> get_opening_books() const;
-  // `input_book` is an index into get_input_book_names().
+  // `input_book` is the index that the input's events have.
   [[nodiscard]] Int128 get_opening_position(std::uint32_t input_book);
   // The rows of the closing file. It reads the opening file and the input's metadata again.
   [[nodiscard]] std::vector<BookRow> list_closing_books(std::span<const AffineState> states) const;
   // With the names of the input's books.
   [[nodiscard]] std::vector<BookRow> read_opening_rows() const;
-  // From the indices into get_input_book_names().
+  // From the indices that the input's events have.
   [[nodiscard]] const BookRenumbering& get_renumbering() const noexcept { return renumbering_; }
   [[nodiscard]] EventReader& get_reader() const noexcept { return *reader_; }
 
   [[nodiscard]] Partition make_partition(std::uint64_t step_count, std::uint64_t partition_count) const noexcept {
-    return {event_count_, step_count, partition_count, is_generated()};
+    return {totals_.event_count, step_count, partition_count, is_generated()};
   }
   // Reads ahead of the events of `rank` from now on.
   void select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
@@ -106,19 +105,17 @@ class EventSource {
   }
 
  private:
-  void load_opening_books();
+  [[nodiscard]] BookTable load_books(const InputConfig& config) const;
 
   std::optional<EventGenerator> generator_;
-  BookRenumbering renumbering_;  // From the books of reader_.
   std::unique_ptr<EventReader> reader_;
   std::unique_ptr<CellDecoder> cell_decoder_;  // Null until select_cell.
   std::vector<std::byte> runs_;
-  std::uint64_t event_count_;
-  std::uint64_t fingerprint_;
+  EventTotals totals_;
   std::uint32_t host_count_;
   std::string opening_path_;
-  std::vector<std::string> book_names_;
-  std::vector<AffineState> opening_books_;  // Of the first books.
+  BookTable books_;
+  BookRenumbering renumbering_;  // From the books of reader_.
 };
 
 // The default of --steps for events that have no stored step count.

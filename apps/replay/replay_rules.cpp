@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "replay/hash.hpp"
+#include "replay/host_cache.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -21,7 +24,7 @@ std::span<const std::uint32_t> list_books(const std::vector<std::uint32_t>& para
 }  // namespace
 
 ReplayRules::ReplayRules(const InputConfig& input, const Surcharge& surcharge)
-    : kernel_(input), surcharge_(surcharge), base_rate_(input.fee_rate) {}
+    : kernel_(input), cache_path_(input.cache_path), surcharge_(surcharge), base_rate_(input.fee_rate) {}
 
 StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options,
                                       InputFailureHandler& input_handler, std::optional<StateSamples>& samples) {
@@ -43,8 +46,12 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
                                          InputFailureHandler& input_handler, std::optional<StateSamples>& samples,
                                          const GetParameters& get_parameters) {
   using Parameters = std::invoke_result_t<GetParameters, std::uint64_t, std::span<const AffineMap>>;
-  std::vector<AffineMap> initial;
-  load_initial_value({.books = get_source().get_opening_books()}, initial);
+  const std::uint64_t initial_key = hash_object(get_source().get_fingerprint(), get_source().get_book_count());
+  const SharedArray<AffineMap> initial = load_cached_array<AffineMap>(cache_path_, initial_key, [this] {
+    std::vector<AffineMap> maps;
+    load_initial_value({.books = get_source().get_opening_books()}, maps);
+    return maps;
+  });
   // A map's coefficients have 64 bits, so a partition's map can overflow although its books do not.
   options.is_in_place = true;
   options.has_uniform_parameters = true;
@@ -77,7 +84,7 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
     input_handler.record_applied_step(context.step);
   };
   return StepLoop(communicator, make_affine_operator(), std::move(options))
-      .run(std::move(initial), get_parameters, fold, apply);
+      .run_from(initial.elements, get_parameters, fold, apply);
 }
 
 template <typename Maps>

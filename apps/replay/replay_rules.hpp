@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "rankscan/affine.hpp"
@@ -52,6 +53,7 @@ class ReplayRules {
   std::span<const FeeRate> get_fee_rates(std::span<const std::uint32_t> surcharged_books);
 
   StepKernel kernel_;
+  std::string cache_path_;
   Surcharge surcharge_;
   FeeRate base_rate_;
   SurchargedBooks surcharged_books_;  // The latest nonempty argument of get_fee_rates.

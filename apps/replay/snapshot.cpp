@@ -14,10 +14,14 @@ Snapshot make_snapshot(std::uint64_t step, std::uint64_t digest, std::span<const
     throw InputError(fmt::format("a carry of {} bytes is not a replay's, which has {} for each book", carry.size(),
                                  sizeof(AffineMap)));
   }
-  std::vector<AffineMap> maps(carry.size() / sizeof(AffineMap));
-  std::memcpy(maps.data(), carry.data(), carry.size());
-  Snapshot snapshot{.step = step, .digest = digest, .books = std::vector<AffineState>(maps.size())};
-  store_total(maps, snapshot);
+  Snapshot snapshot{
+      .step = step, .digest = digest, .books = std::vector<AffineState>(carry.size() / sizeof(AffineMap))};
+  for (std::size_t book = 0; book < snapshot.books.size(); ++book) {
+    AffineMap map;
+    std::memcpy(&map, &carry[book * sizeof map], sizeof map);
+    snapshot.books[book] = map.translation;
+    if (book == kRecordCounter) snapshot.record_count = map.counter;
+  }
   return snapshot;
 }
 

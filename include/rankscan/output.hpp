@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -64,6 +65,9 @@ struct OutputOptions {
   // output of a step, and SavedOutput::divide_output keeps it together. A partition's output may therefore omit what
   // follows from that of its group's earlier partitions. See StepOutput::get_group.
   bool has_partition_groups = false;
+  // If it is set, its result replaces `metadata`. Only the ranks that inspect a directory call it, which are about one
+  // of each host, so long metadata does not take memory in every rank.
+  std::function<std::string()> make_metadata{};
 };
 
 struct OutputReaderOptions {

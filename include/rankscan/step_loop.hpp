@@ -288,10 +288,25 @@ class StepLoop {
     return run_functions(std::move(initial), get_parameters, fold, apply, /*has_step_function=*/false);
   }
 
+  // The same for a long `initial` that a host's ranks share, as through a mapped file. It must not change during the
+  // call. Only on_finish gets the final carry.
+  template <typename GetParameters, typename Fold, typename Apply>
+  StepLoopSummary run_from(std::span<const ElementType> initial, GetParameters&& get_parameters, Fold&& fold,
+                           Apply&& apply) {
+    return run_program(initial, {}, get_parameters, fold, apply, /*has_step_function=*/false);
+  }
+
  private:
   template <typename GetParameters, typename Fold, typename Apply>
   StepLoopResult<ElementType> run_functions(std::vector<ElementType> carry, GetParameters& get_parameters, Fold& fold,
                                             Apply& apply, bool has_step_function) {
+    const StepLoopSummary summary = run_program(carry, carry, get_parameters, fold, apply, has_step_function);
+    return {summary, std::move(carry)};
+  }
+
+  template <typename GetParameters, typename Fold, typename Apply>
+  StepLoopSummary run_program(std::span<const ElementType> initial, std::span<ElementType> result,
+                              GetParameters& get_parameters, Fold& fold, Apply& apply, bool has_step_function) {
     constexpr bool kIsSparse = detail::SparseFold<Fold, ElementType, detail::ParameterType<ElementType, GetParameters>>;
     std::conditional_t<kIsSparse, detail::TypedSparseProgram<ElementType, GetParameters, Fold, Apply>,
                        detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply>>
@@ -300,9 +315,8 @@ class StepLoop {
     program.set_has_step_function(has_step_function);
     StepLoopOptions options = options_;
     options.is_in_place = options.is_in_place || kIsSparse;
-    const StepLoopSummary summary =
-        run_step_loop(communicator_, operation_.get_view(), program, std::as_writable_bytes(std::span(carry)), options);
-    return {summary, std::move(carry)};
+    return run_step_loop(communicator_, operation_.get_view(), program, std::as_bytes(initial),
+                         std::as_writable_bytes(result), options);
   }
 
   Operation operation_;

@@ -215,5 +215,10 @@ class StepProgram {
 RANKSCAN_EXPORT StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation,
                                               StepProgram& program, std::span<std::byte> carry,
                                               const StepLoopOptions& options);
+// The same with two vectors, which may be one. `initial` must not change during the call. If `result` is empty, only
+// on_finish gets the final vector.
+RANKSCAN_EXPORT StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation,
+                                              StepProgram& program, std::span<const std::byte> initial,
+                                              std::span<std::byte> result, const StepLoopOptions& options);
 
 }  // namespace rankscan

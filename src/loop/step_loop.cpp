@@ -103,6 +103,7 @@ class LoopRunner {
   [[nodiscard]] LoopConfiguration describe_entry(const OperatorView& operation,
                                                  std::span<const std::byte> initial) const;
   [[nodiscard]] std::uint64_t hash_carry(std::span<const std::byte> carry) const;
+  [[nodiscard]] const Snapshot* find_latest_snapshot(std::uint64_t max_step) const;
   Snapshot restore_state(std::uint64_t max_step, bool is_for_all_ranks = false);
   // It follows each restore_state(), since a program may keep the position of the next step.
   void announce_start(std::uint64_t step) {
@@ -181,7 +182,6 @@ bool LoopRunner::run_and_save_steps() {
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
   const std::uint64_t end_step = request == JobRequest::kNone ? options.step_count : start.step;
   result_ = run_steps(std::move(start), end_step);
-  context_.history.add_snapshot(result_);
   if (result_.step == options.step_count) entry_.record_last_step();
 
   const auto repeat_steps = [this](storage::StepRange steps) {
@@ -267,6 +267,12 @@ std::uint64_t LoopRunner::hash_carry(std::span<const std::byte> carry) const {
   });
 }
 
+// The history has no copy of result_, because every rank has that.
+const Snapshot* LoopRunner::find_latest_snapshot(std::uint64_t max_step) const {
+  const Snapshot* const latest = context_.history.find_latest(max_step);
+  return result_.step <= max_step && result_.step > (latest != nullptr ? latest->step : 0) ? &result_ : latest;
+}
+
 // Unless `is_for_all_ranks` is set, only the ranks that lead a lane get the carry.
 Snapshot LoopRunner::restore_state(std::uint64_t max_step, bool is_for_all_ranks) {
   Communicator& communicator = context_.communicator;
@@ -276,10 +282,10 @@ Snapshot LoopRunner::restore_state(std::uint64_t max_step, bool is_for_all_ranks
   std::optional<Snapshot> snapshot;
   // No rank has a snapshot before the first steps of the first epoch.
   if (std::exchange(has_restored_state_, true) || communicator.get_recovery_count() > 0) {
-    snapshot =
-        share_latest_snapshot(communicator, context_.operation, context_.history.find_latest(max_step), needs_carry);
+    snapshot = share_latest_snapshot(communicator, context_.operation, find_latest_snapshot(max_step), needs_carry);
   }
-  if (!snapshot) snapshot = {.carry = needs_carry ? entry_.get_initial_carry() : std::vector<std::byte>()};
+  const std::span<const std::byte> initial = needs_carry ? entry_.get_initial_carry() : std::span<const std::byte>();
+  if (!snapshot) snapshot = {.carry = {initial.begin(), initial.end()}};
   return output_.load_later_state(*std::move(snapshot), max_step);
 }
 
@@ -324,6 +330,13 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
 
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
+  const std::vector initial(carry.begin(), carry.end());  // A callback may write to `carry`.
+  return run_step_loop(communicator, operation, program, initial, carry, options);
+}
+
+StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
+                              std::span<const std::byte> initial, std::span<std::byte> result,
+                              const StepLoopOptions& options) {
   const loop::LoopScope scope(communicator);
   const detail::SupervisedScope supervised_scope(communicator);
   std::optional<detail::RelocatableScope> relocatable_scope;
@@ -334,8 +347,12 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     if (!runner) {
       if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
-      loop::check_loop_arguments(operation, carry.size(), resolved_options, program.get_traits());
-      runner.emplace(communicator, operation, program, carry, resolved_options);
+      if (!result.empty() && result.size() != initial.size()) {
+        throw std::invalid_argument(
+            fmt::format("the loop's result has {} bytes; expected 0 or {}", result.size(), initial.size()));
+      }
+      loop::check_loop_arguments(operation, initial.size(), resolved_options, program.get_traits());
+      runner.emplace(communicator, operation, program, initial, resolved_options);
     }
     runner->run_attempt();
   };
@@ -346,8 +363,8 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     throw Error(status);
   }
   const loop::LoopOutcome& outcome = runner->record_outcome(status);
-  RANKSCAN_ASSERT(outcome.carry.size() == carry.size());
-  std::ranges::copy(outcome.carry, carry.begin());
+  RANKSCAN_ASSERT(outcome.carry.size() == initial.size());
+  if (!result.empty()) std::ranges::copy(outcome.carry, result.begin());
   return outcome.summary;
 }
 

@@ -115,6 +115,19 @@ File File::create_unnamed(const std::filesystem::path& directory) {
   return file;
 }
 
+File File::create_in_memory(std::string name) {
+  const int descriptor = ::memfd_create("file", MFD_CLOEXEC);
+  if (descriptor < 0) throw_file_error("create", name);
+  return {descriptor, std::move(name)};
+}
+
+std::shared_ptr<const std::byte> File::map_range(std::uint64_t offset, std::size_t size) const {
+  if (size == 0) return nullptr;
+  void* const address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_.get(), static_cast<off_t>(offset));
+  if (address == MAP_FAILED) throw_file_error("map", name_);
+  return {static_cast<const std::byte*>(address), [address, size](const std::byte*) { ::munmap(address, size); }};
+}
+
 std::uint64_t File::get_size() const {
   return static_cast<std::uint64_t>(read_status(descriptor_.get(), name_).st_size);
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ class File {
   [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
   // The file has no directory entry, so a process that is killed leaves nothing behind.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
+  // Likewise in memory. `name` is for messages.
+  [[nodiscard]] static File create_in_memory(std::string name);
   // Opens a pipe or a device for writing.
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
@@ -42,6 +45,8 @@ class File {
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
   // Likewise past the page cache, if the file system can and everything is aligned to kDirectIoAlignment.
   [[nodiscard]] std::size_t read_at_directly(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // A read-only mapping, which may outlive this object. `offset` is a multiple of the page size.
+  [[nodiscard]] std::shared_ptr<const std::byte> map_range(std::uint64_t offset, std::size_t size) const;
   // Whether the byte at `offset` is known to be in the page cache.
   [[nodiscard]] bool is_cached(std::uint64_t offset) const noexcept;
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);

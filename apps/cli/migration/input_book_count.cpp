@@ -108,7 +108,7 @@ bool matches_sequential_replay(const storage::Directory& directory, const std::o
 
 std::string describe_mismatch(const storage::Directory& directory, const EventSource& source) {
   return fmt::format("{} belongs to another run: its {} is not stored, and its content shows that it is not {}",
-                     directory.get_path(), kInputBookCountName, source.get_input_book_names().size());
+                     directory.get_path(), kInputBookCountName, source.get_input_book_count());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "base/field_codec.hpp"
 #include "replay/input/binary/annotation_hash.hpp"
+#include "replay/input/binary/compression.hpp"
 #include "replay/input/binary/event_run.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
@@ -15,8 +16,9 @@ namespace {
 
 // A change of the fields or of the runs needs another version.
 constexpr std::string_view kFormatPrefix = "rankscan events ";
-constexpr std::string_view kFormatVersion = "2\n";
-constexpr std::string_view kFirstFormatVersion = "1\n";           // No run has packed heads.
+constexpr std::string_view kFirstVersion = "1\n";       // As the next, but no run has packed heads.
+constexpr std::string_view kPlainVersion = "2\n";       // A StoredDescription follows.
+constexpr std::string_view kCompressedVersion = "3\n";  // An InputOverview follows, and then a zstd frame with that.
 constexpr const char* kLengthenedStepsName = "lengthened steps";  // An attachment without blocks.
 
 struct Attachment {
@@ -42,6 +44,57 @@ struct StoredDescription {
   }
 };
 
+[[noreturn]] void throw_corrupt_description() {
+  throw InputError("the metadata of the events is corrupt; convert the input again");
+}
+
+std::string format_description(std::string_view version, Bytes body) {
+  return std::string(kFormatPrefix).append(version).append(reinterpret_cast<const char*>(body.data()), body.size());
+}
+
+struct DescriptionParts {
+  std::optional<InputOverview> overview;  // If it is present, `body` is compressed.
+  Bytes body;
+};
+
+DescriptionParts split_description(std::string_view text) {
+  if (!text.starts_with(kFormatPrefix)) throw InputError("the data set has no events of `rankscan convert`");
+  text.remove_prefix(kFormatPrefix.size());
+  const auto get_body = [&](std::string_view version) {
+    return std::as_bytes(std::span(text).subspan(version.size()));
+  };
+  if (text.starts_with(kFirstVersion) || text.starts_with(kPlainVersion))
+    return {std::nullopt, get_body(kPlainVersion)};
+  if (!text.starts_with(kCompressedVersion)) {
+    throw InputError("the events have a format version that this release cannot read; convert the input again");
+  }
+  FieldReader reader(get_body(kCompressedVersion));
+  InputOverview overview;
+  if (!reader.read(overview) || overview.totals.event_count > kMaxEventCount ||
+      overview.totals.book_count > kMaxBookCount) {
+    throw_corrupt_description();
+  }
+  return {std::move(overview), reader.get_remaining_bytes()};
+}
+
+struct DecodedDescription {
+  StoredDescription stored;
+  std::vector<std::string> names;
+};
+
+DecodedDescription decode_description(const DescriptionParts& parts) {
+  const std::optional<std::vector<std::byte>> plain = parts.overview ? decompress_bytes(parts.body) : std::nullopt;
+  if (parts.overview && !plain) throw_corrupt_description();
+  std::optional<StoredDescription> stored = decode_fields<StoredDescription>(plain ? Bytes(*plain) : parts.body);
+  std::vector<std::string> names;
+  if (!stored || stored->event_count > kMaxEventCount || !decode_book_names(stored->book_names, names) ||
+      stored->books.size() > names.size() || !std::ranges::all_of(stored->books, &BookMetadata::has_valid_times) ||
+      (parts.overview && parts.overview->totals.book_count != names.size())) {
+    throw_corrupt_description();
+  }
+  return {std::move(*stored), std::move(names)};
+}
+
 }  // namespace
 
 std::string encode_input_description(const InputDescription& description) {
@@ -58,30 +111,39 @@ std::string encode_input_description(const InputDescription& description) {
     while (blocks.has_next_block()) attachment.blocks.push_back(blocks.read_next_block());
   }
   if (has_default_steps) stored.attachments.push_back({kLengthenedStepsName});
-  const std::vector<std::byte> bytes = encode_fields(stored);
-  return std::string(kFormatPrefix)
-      .append(kFormatVersion)
-      .append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  return format_description(kFirstVersion, encode_fields(stored));
+}
+
+std::string make_event_set_metadata(std::string_view text) {
+  if (text.size() <= kMaxPlainDescriptionBytes) return format_description(kPlainVersion, split_description(text).body);
+  std::vector<std::byte> body = encode_fields(decode_input_overview(text));
+  const std::vector<std::byte> frame = compress_bytes(split_description(text).body);
+  body.insert(body.end(), frame.begin(), frame.end());
+  return format_description(kCompressedVersion, body);
+}
+
+InputOverview decode_input_overview(std::string_view text) {
+  const DescriptionParts parts = split_description(text);
+  if (parts.overview) return *parts.overview;
+  auto [stored, names] = decode_description(parts);
+  return {{stored.event_count, stored.fingerprint, names.size()},
+          std::move(stored.kept_column_names),
+          std::ranges::count(stored.attachments, kLengthenedStepsName, &Attachment::name) != 0};
+}
+
+std::vector<std::string> decode_input_book_names(std::string_view text) {
+  return decode_description(split_description(text)).names;
 }
 
 InputDescription decode_input_description(std::string_view text) {
-  if (!text.starts_with(kFormatPrefix)) throw InputError("the data set has no events of `rankscan convert`");
-  text.remove_prefix(kFormatPrefix.size());
-  if (!text.starts_with(kFormatVersion) && !text.starts_with(kFirstFormatVersion)) {
-    throw InputError("the events have a format version that this release cannot read; convert the input again");
-  }
-  std::optional<StoredDescription> stored =
-      decode_fields<StoredDescription>(std::as_bytes(std::span(text.substr(kFormatVersion.size()))));
-  std::vector<std::string> names;
-  if (!stored || stored->event_count > kMaxEventCount || !decode_book_names(stored->book_names, names) ||
-      stored->books.size() > names.size() || !std::ranges::all_of(stored->books, &BookMetadata::has_valid_times)) {
-    throw InputError("the metadata of the events is corrupt; convert the input again");
-  }
-  InputDescription description{{stored->event_count, stored->fingerprint, names},
-                               {names, std::move(stored->books), std::move(stored->source_files),
-                                std::move(stored->key_column_names), std::move(stored->kept_column_names)}};
-  for (const auto& [name, blocks] : stored->attachments) {
-    BlockList& list = description.metadata.attachments[name];
+  auto [stored, names] = decode_description(split_description(text));
+  InputDescription description{{stored.event_count, stored.fingerprint, names},
+                               {names, std::move(stored.books), std::move(stored.source_files),
+                                std::move(stored.key_column_names), std::move(stored.kept_column_names)}};
+  for (const auto& [name, blocks] : stored.attachments) {
+    // It may be decoded at the end of a job, which a full temporary directory must not fail.
+    BlockList& list =
+        description.metadata.attachments[name] = {std::make_shared<File>(File::create_in_memory(name)), 0, {}};
     for (const std::vector<std::byte>& block : blocks) list.append_block(block);
   }
   description.has_default_steps = description.metadata.attachments.erase(kLengthenedStepsName) != 0;

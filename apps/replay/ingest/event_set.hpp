@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "rankscan/data_set.hpp"
@@ -20,8 +21,25 @@ struct InputDescription {
   bool has_default_steps = false;
 };
 
+// The part of an InputDescription that does not grow with the books.
+struct InputOverview {
+  EventTotals totals;
+  std::vector<std::string> kept_column_names;
+  bool has_default_steps = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.totals, self.kept_column_names, self.has_default_steps); }
+};
+
+// The stored identity of a night has the hash of this text for each of its converted files, so it must not change.
 [[nodiscard]] std::string encode_input_description(const InputDescription& description);
-// Throws InputError.
+// Every rank keeps the text of a data set, so a longer one is stored compressed.
+inline constexpr std::size_t kMaxPlainDescriptionBytes = std::size_t{256} << 10U;
+// `text` is a result of encode_input_description. If it is compressed, the bytes depend on the version of zstd.
+[[nodiscard]] std::string make_event_set_metadata(std::string_view text);
+
+// They take a text of either function, and throw InputError. The first decompresses nothing.
+[[nodiscard]] InputOverview decode_input_overview(std::string_view text);
+[[nodiscard]] std::vector<std::string> decode_input_book_names(std::string_view text);
 [[nodiscard]] InputDescription decode_input_description(std::string_view text);
 
 // Appends events to the cells to which a partition assigns them.

@@ -17,9 +17,9 @@ namespace {
 constexpr std::uint64_t kMinTaskEventCount = 1 << 18;
 constexpr std::uint64_t kMaxCopyTaskCount = 4096;
 
-Partition choose_partition(const IngestOptions& options, const EventSummary& summary) {
-  const std::uint64_t event_count = summary.event_count;
-  const std::uint64_t book_count = summary.book_names.size();
+Partition choose_partition(const IngestOptions& options, const EventTotals& totals) {
+  const std::uint64_t event_count = totals.event_count;
+  const std::uint64_t book_count = totals.book_count;
   return {event_count,
           options.choose_step_count ? options.choose_step_count(event_count, book_count)
                                     : std::min(get_standard_step_count(event_count),
@@ -32,16 +32,24 @@ std::optional<IngestedInput> open_events(StageRunner& stages) {
   std::optional<DataSet> events = stages.open_result_set();
   if (!events) return std::nullopt;
   IngestedInput input = describe_event_set(std::move(*events));
-  if (input.events.get_step_count() != choose_partition(stages.get_options(), input.summary).step_count) {
+  if (input.events.get_step_count() != choose_partition(stages.get_options(), input.totals).step_count) {
     return std::nullopt;
   }
-  check_event_count(input.summary.event_count, stages.get_options().input.expected_event_count);
+  check_event_count(input.totals.event_count, stages.get_options().input.expected_event_count);
   return input;
+}
+
+// All hosts need the same bytes, so one of them compresses a long description.
+std::string encode_set_metadata(StageRunner& stages, const InputDescription& description) {
+  const std::string text = encode_input_description(description);
+  if (text.size() <= kMaxPlainDescriptionBytes) return make_event_set_metadata(text);
+  const auto compress_text = [&](const TaskContext& /*context*/) { return make_event_set_metadata(text); };
+  return stages.run_stage({.name = "describe", .tasks = {{"the books"}}, .is_saved = false}, compress_text).front();
 }
 
 IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
                            const std::function<void(const TaskContext&, CellPacker&)>& pack_events) {
-  const Partition partition = choose_partition(stages.get_options(), description.summary);
+  const Partition partition = choose_partition(stages.get_options(), description.summary.get_totals());
   description.has_default_steps = !stages.get_options().has_given_step_count &&
                                   partition.step_count != get_standard_step_count(partition.event_count);
   const auto write_task = [&](DataSetWriter& writer) {
@@ -50,7 +58,7 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescrip
     packer.finish_task();
   };
   return describe_event_set(
-      stages.write_result_set(stage, partition.step_count, encode_input_description(description), write_task));
+      stages.write_result_set(stage, partition.step_count, encode_set_metadata(stages, description), write_task));
 }
 
 void check_input_is_not_replaced(const IngestOptions& options) {
@@ -208,7 +216,7 @@ IngestedInput ingest_events(Communicator& communicator,
   }
   return write_events(stages, stage, description, [&](const TaskContext& context, CellPacker& packer) {
     const std::unique_ptr<EventReader> reader = open_reader();
-    check_same_input("the input", reader->get_summary(), input_id);
+    check_same_input("the input", reader->get_totals(), input_id);
     reader->copy_batches(tasks.get_range(context.task_index, 0), [&](const EventBatch& batch) {
       check_stop_request(context);
       packer.append_batch(batch);
@@ -225,10 +233,17 @@ std::uint64_t hash_event_identity(const RunIdentity& identity) {
 }
 
 IngestedInput describe_event_set(DataSet events) {
-  auto [summary, metadata, has_default_steps] = decode_input_description(events.get_metadata());
+  InputOverview overview = decode_input_overview(events.get_metadata());
   if (events.get_step_count() > kMaxStepCount) throw InputError("the step count of the events is out of range");
-  metadata.annotation_hash = sum_annotation_hashes(events);
-  return {std::move(events), std::move(summary), std::move(metadata), has_default_steps};
+  const std::uint64_t annotation_hash = sum_annotation_hashes(events);
+  const auto read_book_names = [events] { return decode_input_book_names(events.get_metadata()); };
+  const auto read_metadata = [events, annotation_hash] {
+    InputMetadata metadata = decode_input_description(events.get_metadata()).metadata;
+    metadata.annotation_hash = annotation_hash;
+    return metadata;
+  };
+  return {std::move(events), overview.totals, {annotation_hash, std::move(overview.kept_column_names)},
+          read_book_names,   read_metadata,   overview.has_default_steps};
 }
 
 }  // namespace rankscan::replay

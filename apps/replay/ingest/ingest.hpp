@@ -56,8 +56,11 @@ struct IngestOptions {
 
 struct IngestedInput {
   DataSet events;
-  EventSummary summary;
-  InputMetadata metadata;
+  EventTotals totals;
+  AnnotationIdentity annotations;
+  // Both decode what grows with the books, so few ranks call them. They are thread-safe.
+  std::function<std::vector<std::string>()> read_book_names;
+  std::function<InputMetadata()> read_metadata;
   bool has_default_steps = false;  // As in InputDescription.
   bool is_accepted = false;
   bool is_temporary = false;               // It is in IngestOptions::temporary_directory.

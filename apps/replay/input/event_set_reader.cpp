@@ -9,22 +9,27 @@ namespace {
 
 class EventSetMetadata final : public StoredMetadata {
  public:
-  explicit EventSetMetadata(const InputMetadata& metadata) : metadata_(metadata) {}
+  explicit EventSetMetadata(const IngestedInput& input) : input_(input) {}
 
-  [[nodiscard]] InputMetadata read_metadata() const override { return metadata_; }
+  [[nodiscard]] InputMetadata read_metadata() const override { return input_.read_metadata(); }
 
  private:
-  const InputMetadata& metadata_;
+  const IngestedInput& input_;
 };
 
 }  // namespace
 
 EventSetReader::EventSetReader(std::shared_ptr<const IngestedInput> input, std::stop_token stop_token)
     : input_(std::move(input)),
-      metadata_(std::make_unique<EventSetMetadata>(input_->metadata)),
-      partition_{input_->summary.event_count, input_->events.get_step_count(), input_->events.get_partition_count()},
+      metadata_(std::make_unique<EventSetMetadata>(*input_)),
+      partition_{input_->totals.event_count, input_->events.get_step_count(), input_->events.get_partition_count()},
       stop_token_(std::move(stop_token)),
-      decoder_(input_->summary.book_names.size()) {}
+      decoder_(input_->totals.book_count) {}
+
+const EventSummary& EventSetReader::get_summary() const {
+  if (!summary_) summary_ = {input_->totals.event_count, input_->totals.fingerprint, input_->read_book_names()};
+  return *summary_;
+}
 
 void EventSetReader::load_cell(std::uint64_t event_index) try {
   if (decoder_.has_event(event_index)) return;

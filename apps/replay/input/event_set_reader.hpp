@@ -17,7 +17,9 @@ class EventSetReader final : public EventReader {
   // `stop_token` ends a wait for another host.
   explicit EventSetReader(std::shared_ptr<const IngestedInput> input, std::stop_token stop_token = {});
 
-  [[nodiscard]] const EventSummary& get_summary() const noexcept override { return input_->summary; }
+  [[nodiscard]] const EventSummary& get_summary() const override;
+  [[nodiscard]] EventTotals get_totals() const override { return input_->totals; }
+  [[nodiscard]] AnnotationIdentity read_annotation_identity() const override { return input_->annotations; }
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
     return partition_.step_count;
   }
@@ -30,9 +32,10 @@ class EventSetReader final : public EventReader {
 
   std::shared_ptr<const IngestedInput> input_;
   std::unique_ptr<const StoredMetadata> metadata_;
+  mutable std::optional<EventSummary> summary_;  // Most ranks need only the totals.
   Partition partition_;
   std::stop_token stop_token_;
-  std::optional<DataSetReader> cells_;  // Most ranks read only the summary.
+  std::optional<DataSetReader> cells_;
   CellDecoder decoder_;
 };
 

@@ -11,15 +11,15 @@
 
 namespace rankscan::replay {
 
-void check_same_input(std::string_view name, const EventSummary& summary, std::uint64_t input_id) {
-  if (get_input_id(summary) != input_id) {
+void check_same_input(std::string_view name, const EventTotals& totals, std::uint64_t input_id) {
+  if (get_input_id(totals) != input_id) {
     throw InputError(fmt::format("{} was replaced after this command started; its fingerprint is now {:016x}", name,
-                                 summary.fingerprint));
+                                 totals.fingerprint));
   }
 }
 
 std::span<const Event> EventReader::read_events(EventRange range) {
-  const std::uint64_t event_count = get_summary().event_count;
+  const std::uint64_t event_count = get_totals().event_count;
   if (range.begin >= range.end || range.end > event_count) {
     throw std::out_of_range(fmt::format("events [{}, {}) are not within [0, {})", range.begin, range.end, event_count));
   }
@@ -49,6 +49,12 @@ void EventReader::copy_batches(EventRange range, const BatchSink& sink, const Ev
     batch.annotations = read_annotations(part);
     sink(std::move(batch));
   }
+}
+
+AnnotationIdentity EventReader::read_annotation_identity() const {
+  const StoredMetadata* const stored = get_stored_metadata();
+  InputMetadata metadata = stored != nullptr ? stored->read_metadata() : InputMetadata();
+  return {metadata.annotation_hash, std::move(metadata.kept_column_names)};
 }
 
 InputMetadata EventReader::read_metadata() const {

@@ -20,20 +20,38 @@ inline constexpr std::uint64_t kMaxBatchEventCount = 16'384;  // Of EventReader:
 
 using EventSink = std::function<void(std::span<const Event>)>;
 
+// An EventSummary without what grows with the books.
+struct EventTotals {
+  std::uint64_t event_count = 0;
+  std::uint64_t fingerprint = 0;
+  std::uint64_t book_count = 0;
+};
+
+// The fields of an InputMetadata that identify its annotations.
+struct AnnotationIdentity {
+  std::uint64_t annotation_hash = 0;
+  std::vector<std::string> kept_column_names;
+};
+
 struct EventSummary {
   std::uint64_t event_count = 0;
   // A hash of the events and book names. CSV files that differ only in formatting have the same fingerprint.
   std::uint64_t fingerprint = 0;
   std::vector<std::string> book_names;  // In order of first appearance.
+
+  [[nodiscard]] EventTotals get_totals() const noexcept { return {event_count, fingerprint, book_names.size()}; }
 };
 
 // The fingerprint of generated events does not cover their book count, so an input is identified by both.
+[[nodiscard]] inline std::uint64_t get_input_id(const EventTotals& totals) noexcept {
+  return totals.fingerprint + totals.book_count;
+}
 [[nodiscard]] inline std::uint64_t get_input_id(const EventSummary& summary) noexcept {
-  return summary.fingerprint + summary.book_names.size();
+  return get_input_id(summary.get_totals());
 }
 
 // For an input that is opened more than once. Throws an InputError that calls it `name` unless it still has `input_id`.
-void check_same_input(std::string_view name, const EventSummary& summary, std::uint64_t input_id);
+void check_same_input(std::string_view name, const EventTotals& totals, std::uint64_t input_id);
 
 // The events that one rank is going to read, step by step.
 struct ReadPlan {
@@ -50,7 +68,9 @@ class EventReader {
   EventReader& operator=(const EventReader&) = delete;
   virtual ~EventReader() = default;
 
-  [[nodiscard]] virtual const EventSummary& get_summary() const noexcept = 0;
+  // The first call may have to decode the names of all books, which get_totals() avoids.
+  [[nodiscard]] virtual const EventSummary& get_summary() const = 0;
+  [[nodiscard]] virtual EventTotals get_totals() const { return get_summary().get_totals(); }
   // The step count for which the events are arranged, if any.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_stored_step_count() const noexcept { return std::nullopt; }
 
@@ -64,6 +84,7 @@ class EventReader {
   // `range` must be within the events. Generated events and format versions 1 to 7 have no annotations.
   [[nodiscard]] virtual EventAnnotations read_annotations(EventRange /*range*/) { return {}; }
   [[nodiscard]] InputMetadata read_metadata() const;
+  [[nodiscard]] virtual AnnotationIdentity read_annotation_identity() const;
 
   // Reads ahead of the events of `plan` from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}

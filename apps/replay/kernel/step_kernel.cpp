@@ -204,7 +204,7 @@ std::size_t StepKernel::apply_packed_trades(EventRange range, std::span<const Fe
   std::array<std::uint32_t, kMaxRunEventCount> books;  // Not initialized, like the next.
   std::array<AffineState*, kMaxRunEventCount> states;
   const auto book_scale = static_cast<std::uint64_t>(get_power_of_ten(trades.books.exponent));
-  const std::size_t book_count = source_.get_input_book_names().size();
+  const std::size_t book_count = source_.get_input_book_count();
   for (std::size_t index = 0; index < trades.trade_count; ++index) {
     const std::uint64_t book = trades.books.get_unscaled_value(index) * book_scale;
     if (book >= book_count) PackedReader::throw_malformed();

@@ -116,10 +116,14 @@ IngestedInput import_shards(Communicator& communicator, const std::filesystem::p
   if (may_use_other_hosts) options.get_locality = std::bind_front(&ShardImporter::check_local_copy, &importer);
   DataSet events = write_data_set(communicator, importer.list_tasks(),
                                   std::bind_front(&ShardImporter::copy_steps, &importer), options);
-  InputMetadata metadata = manifest.metadata->read_metadata();
-  metadata.book_names = manifest.summary.book_names;
-  metadata.stored_fingerprint = manifest.summary.fingerprint;
-  return {std::move(events), manifest.summary, std::move(metadata)};
+  const auto metadata = std::make_shared<InputMetadata>(manifest.metadata->read_metadata());
+  metadata->book_names = manifest.summary.book_names;
+  metadata->stored_fingerprint = manifest.summary.fingerprint;
+  return {std::move(events),
+          manifest.summary.get_totals(),
+          {metadata->annotation_hash, metadata->kept_column_names},
+          [metadata] { return metadata->book_names; },
+          [metadata] { return *metadata; }};
 }
 
 }  // namespace rankscan::replay

@@ -19,7 +19,7 @@ constexpr std::uint64_t kMaxContinuedEventsPerBook = 32;
 }
 
 [[gnu::hot]] ExtentForm choose_extent_form(const ExtentEvents& extent, const EventSource& source) {
-  const std::size_t book_count = source.get_input_book_names().size();
+  const std::size_t book_count = source.get_input_book_count();
   const std::uint64_t group_event_count = extent.group_events.end - extent.group_events.begin;
   if (source.get_book_count() > kMaxListedBookCount || group_event_count <= kMinGroupEventsPerBook * book_count)
     return ExtentForm::kEventBooks;

@@ -34,7 +34,7 @@ class ExtentWriter {
   template <typename Maps>
   void begin_extent(EventSource& source, const ExtentEvents& extent, FeeRate base_fee_rate,
                     std::span<const FeeRate> fee_rates, Maps state) {
-    const std::size_t book_count = source.get_input_book_names().size();
+    const std::size_t book_count = source.get_input_book_count();
     const BookRenumbering& renumbering = source.get_renumbering();
     header_ = {.form = choose_extent_form(extent, source),
                .events = extent.events,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "base/field_codec.hpp"
 #include "replay/hash.hpp"
@@ -14,9 +15,18 @@ namespace rankscan::replay {
 namespace {
 
 // Records store the annotations of their events, so a run must not continue with others. The files may be renamed.
-RunIdentity::value_type describe_annotations(const InputMetadata& input) {
+RunIdentity::value_type describe_annotations(const AnnotationIdentity& input) {
   const std::uint64_t hash = hash_bytes(encode_fields(input.kept_column_names), input.annotation_hash);
   return {"hash of the source rows, keys, times and kept columns", fmt::format("{:016x}", hash)};
+}
+
+std::string describe_records(const EventSource& source) {
+  BookLabels labels;
+  for (std::size_t book = 0; book < source.get_book_count(); ++book) {
+    labels.symbols.push_back(source.get_symbol(book));
+    labels.accounts.push_back(source.get_account(book));
+  }
+  return encode_metadata(std::move(labels), source.get_reader().read_metadata());
 }
 
 }  // namespace
@@ -40,6 +50,12 @@ RunIdentity describe_surcharge(const Surcharge& surcharge) {
 }
 
 OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source) {
+  OutputOptions options = make_lazy_output_options(config, source);
+  if (options.make_metadata) options.metadata = std::exchange(options.make_metadata, nullptr)();
+  return options;
+}
+
+OutputOptions make_lazy_output_options(const ReplayConfig& config, const EventSource& source) {
   RunIdentity identity = make_identity({.input_fingerprint = source.get_fingerprint(),
                                         .event_count = source.get_event_count(),
                                         .book_count = source.get_book_count(),
@@ -47,30 +63,25 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
                                         .step_count = config.step_count});
   std::ranges::copy(describe_surcharge(config.surcharge), std::back_inserter(identity));
   RunIdentity added_identity{describe_step_division(source.is_generated()),
-                             {kInputBookCountName, std::to_string(source.get_input_book_names().size())}};
-  const InputMetadata input = source.get_reader().read_metadata();
+                             {kInputBookCountName, std::to_string(source.get_input_book_count())}};
+  const AnnotationIdentity input = source.get_reader().read_annotation_identity();
   // A run of an earlier release has an alias, and no annotations in its identity or in its export.
   if (input.annotation_hash != 0 && config.input.fingerprint_alias == FingerprintAlias()) {
     added_identity.push_back(describe_annotations(input));
   }
   if (config.output_directory.empty()) return {.identity = identity, .added_identity = added_identity};
-  BookLabels labels;
-  for (std::size_t book = 0; book < source.get_book_count(); ++book) {
-    labels.symbols.push_back(source.get_symbol(book));
-    labels.accounts.push_back(source.get_account(book));
-  }
   return {.directory = config.output_directory,
           .resume = config.is_resumed,
           .identity = identity,
           .allows_other_rank_count = true,
-          .metadata = encode_metadata(std::move(labels), input),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity,
           .copy_count = config.output_copy_count,
           .has_complete_identity = true,
           .allows_other_input = true,
-          .has_partition_groups = true};
+          .has_partition_groups = true,
+          .make_metadata = [&source] { return describe_records(source); }};
 }
 
 std::uint64_t get_number(const RunIdentity& identity, const char* name) {
@@ -79,13 +90,15 @@ std::uint64_t get_number(const RunIdentity& identity, const char* name) {
 }
 
 bool has_generated_books(const EventSource& source) {
-  const std::vector<std::string>& names = source.get_input_book_names();
-  return !names.empty() && names.back() == fmt::format("BOOK-{}", names.size() - 1);
+  if (source.get_input_book_count() == 0) return false;
+  const auto last_input_book = static_cast<std::uint32_t>(source.get_input_book_count() - 1);
+  const std::uint32_t book = source.get_renumbering().renumber_book(last_input_book);
+  return source.get_account(book).empty() && source.get_symbol(book) == fmt::format("BOOK-{}", last_input_book);
 }
 
 bool has_ambiguous_identity(const EventSource& source) {
   if (!has_generated_books(source)) return false;
-  const std::size_t count = source.get_input_book_names().size();
+  const std::size_t count = source.get_input_book_count();
   for (std::size_t book = 0; book < source.get_opening_book_count(); ++book) {
     const std::string symbol = source.get_symbol(book);
     if (symbol == fmt::format("BOOK-{}", count - 1) || symbol == fmt::format("BOOK-{}", count)) return true;

@@ -31,6 +31,8 @@ struct RunParameters {
 [[nodiscard]] RunIdentity describe_surcharge(const Surcharge& surcharge);
 
 [[nodiscard]] OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source);
+// With make_metadata in place of the metadata. It refers to `source`.
+[[nodiscard]] OutputOptions make_lazy_output_options(const ReplayConfig& config, const EventSource& source);
 
 // The value of the parameter `name` of a stored identity, or 0.
 [[nodiscard]] std::uint64_t get_number(const RunIdentity& identity, const char* name);

@@ -62,7 +62,7 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
 // With a surcharge the result depends on the steps, so it must not depend on the partition count of a conversion.
 std::uint64_t InputStages::select_step_count(const IngestedInput& input) const {
   if (config_.step_count != 0) return config_.step_count;
-  return input.has_default_steps && config_.surcharge.is_enabled() ? get_standard_step_count(input.summary.event_count)
+  return input.has_default_steps && config_.surcharge.is_enabled() ? get_standard_step_count(input.totals.event_count)
                                                                    : input.events.get_step_count();
 }
 
@@ -173,7 +173,7 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
 }
 
 EventCheck InputStages::check_metadata(const std::shared_ptr<const IngestedInput>& input) const {
-  check_event_count(input->summary.event_count, trade_input_.expected_event_count);
+  check_event_count(input->totals.event_count, trade_input_.expected_event_count);
   InputConfig input_config = config_.input;
   input_config.event_set = input;
   EventSource source(input_config);
@@ -201,7 +201,7 @@ void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input
     const std::vector<Task> tasks(ranges.step_count, {"the opening books"});
     return !run_tasks(communicator_, tasks, run_task, options).front().summary.empty();
   };
-  const std::uint64_t event_count = input->summary.event_count;
+  const std::uint64_t event_count = input->totals.event_count;
   if (check_ranges("check", {})) {
     check_ranges("check events",
                  {event_count, std::min(event_count / kMinCheckTaskEventCount + 1, kMaxCheckTaskCount)});

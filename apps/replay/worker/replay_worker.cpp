@@ -1,5 +1,6 @@
 #include "replay/worker/replay_worker.hpp"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <array>
@@ -45,6 +46,13 @@ void on_sigterm(int signal, siginfo_t* information, void* /*context*/) {
   } else {
     ::kill(::getppid(), signal);
   }
+}
+
+// The allocator would keep the freed tables and carries of one stage in every rank, beside those of the next.
+void release_freed_memory() {
+#if defined(__GLIBC__)
+  ::malloc_trim(0);
+#endif
 }
 
 class ReplayWorker {
@@ -162,7 +170,7 @@ class ReplayWorker {
   [[nodiscard]] StepLoopOptions make_loop_options() {
     StepLoopOptions options = make_basic_loop_options();
     options.window = config_.window;
-    options.output = make_output_options(config_, rules_->get_source());
+    options.output = make_lazy_output_options(config_, rules_->get_source());
     options.commit = config_.is_blocking ? Commit::kBlocking : Commit::kDeferred;
     options.on_start = std::bind_front(&ReplayWorker::on_start, this);
     options.on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); };
@@ -211,6 +219,7 @@ class ReplayWorker {
   void on_start(std::uint64_t first_step) {
     const std::uint64_t recovery_count = communicator_.get_recovery_count();
     if (std::exchange(started_recovery_count_, recovery_count) == recovery_count) return;
+    release_freed_memory();
     check_job_memory({rules_->get_source().get_book_count(), config_.machine_rank_count},
                      config_.available_memory_bytes);
     if (is_reporter_) claim_reporting();
@@ -241,6 +250,7 @@ class ReplayWorker {
   // These tasks run inside the loop, so that it restores any output that is lost meanwhile before they continue.
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
     is_complete_ = false;
+    release_freed_memory();
     try {
       if (!summary.is_stopped) finish_replay(summary, make_snapshot(summary.step_count, summary.digest, carry));
     } catch (const Error& error) {

@@ -78,7 +78,7 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
     : communicator_(communicator),
       log_(get_result_log(communicator)),
       configuration_(std::move(configuration)),
-      initial_carry_(initial_carry.begin(), initial_carry.end()),
+      initial_carry_(initial_carry),
       initial_hash_(storage::compute_checksum(initial_carry)),
       recovery_count_(communicator.get_recovery_count()) {
   detail::LoopState& state = detail::get_loop_state(communicator);
@@ -187,9 +187,9 @@ void LoopEntry::share_initial_carry(const PositionSummary& summary) {
   const OfferRange<LoopEntryOffer>& range = summary.loops;
   if (range.least.has_initial_carry != 0) return;
   if (summary.held_carries.has_different_offers()) {
-    std::vector<std::byte> carry = initial_carry_;
+    std::vector<std::byte> carry(initial_carry_.begin(), initial_carry_.end());
     communicator_.broadcast(carry, static_cast<int>(range.greatest_rank)).throw_if_failed();
-    initial_carry_ = std::move(carry);
+    initial_carry_ = received_carry_ = std::move(carry);
     initial_hash_ = storage::compute_checksum(initial_carry_);
   }
   if (!std::exchange(has_initial_carry_, true) && range.greatest.has_run_all_steps != 0) {

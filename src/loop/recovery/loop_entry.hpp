@@ -22,6 +22,7 @@ LoopEntryOffer describe_log(const ResultLog& log);
 class LoopEntry {
  public:
   // Throws std::invalid_argument if a restarted rank could take this loop for an earlier one.
+  // `initial_carry` outlives the attempts.
   LoopEntry(Communicator& communicator, LoopConfiguration configuration, std::span<const std::byte> initial_carry);
 
   // Returns false if the loop has already ended on other ranks. Otherwise it passes outcomes to the ranks that are in
@@ -37,7 +38,7 @@ class LoopEntry {
   const LoopOutcome& leave_loop(LoopOutcome outcome);
 
   // Rank 0's, once enter_loop() has returned true.
-  [[nodiscard]] const std::vector<std::byte>& get_initial_carry() const { return initial_carry_; }
+  [[nodiscard]] std::span<const std::byte> get_initial_carry() const { return initial_carry_; }
   // Another rank has called restore_mark(), so the loop must return its transient failure to the program.
   [[nodiscard]] bool must_rewind() const { return must_rewind_; }
 
@@ -49,10 +50,11 @@ class LoopEntry {
   Communicator& communicator_;
   ResultLog& log_;
   LoopConfiguration configuration_;
-  std::vector<std::byte> initial_carry_;
-  std::uint64_t initial_hash_;          // Of its bytes.
-  std::uint64_t recovery_count_;        // Of the communicator, when the program called the loop.
-  std::optional<std::uint64_t> index_;  // In the log, once this rank has entered the loop or found its outcome.
+  std::vector<std::byte> received_carry_;     // Only if the ranks were given different ones.
+  std::span<const std::byte> initial_carry_;  // The caller's, or received_carry_.
+  std::uint64_t initial_hash_;                // Of its bytes.
+  std::uint64_t recovery_count_;              // Of the communicator, when the program called the loop.
+  std::optional<std::uint64_t> index_;        // In the log, once this rank has entered the loop or found its outcome.
   // Set if the loop equals an earlier one. Only the path to its call then tells a retry from the next loop.
   std::optional<std::uint64_t> repetition_path_;
   bool has_initial_carry_ = false;

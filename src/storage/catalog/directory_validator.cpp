@@ -105,10 +105,12 @@ struct DirectoryValidator::Findings {
 };
 
 DirectoryValidator::DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory,
-                                       Manifest manifest, bool is_resumed, Launch launch)
+                                       Manifest manifest, bool is_resumed, Launch launch,
+                                       std::function<std::string()> make_metadata)
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
+      make_metadata_(std::move(make_metadata)),
       launch_(launch),
       is_resumed_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
@@ -120,6 +122,12 @@ std::uint64_t DirectoryValidator::get_location_key() const {
 OpenedDirectories DirectoryValidator::open_directories(std::uint32_t copy_count) {
   const std::uint64_t location_key = get_location_key();
   const bool is_leader = io_.group.scan_last(location_key) != location_key;
+  if (is_leader && make_metadata_) {
+    const auto manifest = std::make_shared<Manifest>(*manifest_);
+    check_metadata(manifest->metadata = make_metadata_());
+    manifest_ = manifest;
+    make_metadata_ = nullptr;
+  }
   Findings findings = inspect_directories(is_leader, true);
   const bool is_new_run = run_start_.run_id == 0 && std::ranges::none_of(findings.reports, &LeaderReport::has_run);
   supersede_earlier_runs(findings);

@@ -2,6 +2,7 @@
 // missing ones, and find out which ranks share one.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -40,7 +41,7 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
 class DirectoryValidator {
  public:
   DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                     bool is_resumed, Launch launch);
+                     bool is_resumed, Launch launch, std::function<std::string()> make_metadata = {});
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
@@ -68,6 +69,7 @@ class DirectoryValidator {
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;
   std::shared_ptr<const Manifest> manifest_;
+  std::function<std::string()> make_metadata_;  // Null once manifest_ has the metadata.
   Launch launch_;
   bool is_resumed_;
   bool may_have_created_directory_;

@@ -154,12 +154,16 @@ bool Manifest::has_program_identity() const noexcept {
   return parameter != identity.end() && parameter->first != kStepCountName;
 }
 
-Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int partition_count) {
+void check_metadata(const std::string& metadata) {
   MetadataCheck check;
-  if (!options.metadata.empty() && !Json::sax_parse(options.metadata, &check)) {
+  if (!metadata.empty() && !Json::sax_parse(metadata, &check)) {
     throw std::invalid_argument(
         fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
   }
+}
+
+Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int partition_count) {
+  check_metadata(options.metadata);
   Manifest manifest{.identity = options.identity,
                     .step_count = step_count,
                     .partition_count = static_cast<std::uint32_t>(partition_count),

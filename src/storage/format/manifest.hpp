@@ -102,6 +102,8 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
 // Creates the directory and, unless it has one, its manifest, with a new directory_id.
 void publish_manifest(const Directory& directory, Manifest manifest);
+// Throws std::invalid_argument unless a manifest can store `metadata`.
+void check_metadata(const std::string& metadata);
 // Whether a job with `metadata` replaces that of `stored`. The metadata of a run of release 0.3 or earlier stays,
 // because it describes that release's records.
 [[nodiscard]] bool has_outdated_metadata(const Manifest& stored, const std::string& metadata);

@@ -8,7 +8,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class KnownIssueResourceUse : public HostDirectories {
+class ResourceUse : public HostDirectories {
  protected:
   // As programs/report_usage.cpp defines them.
   struct Usage {
@@ -45,6 +45,8 @@ class KnownIssueResourceUse : public HostDirectories {
     return byte_count;
   }
 };
+
+using KnownIssueResourceUse = ResourceUse;
 
 TEST_F(KnownIssueResourceUse, VerificationReadsTheEventsAtMostTwice) {
   write_file({0}, "trades.csv", make_trades(0, 400'000));
@@ -101,21 +103,28 @@ TEST_F(KnownIssueResourceUse, ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_bytes, 250), "row_bytes");
 }
 
-TEST_F(KnownIssueResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
+TEST_F(ResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer keeps freed memory";
+#endif
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   const auto measure_follower = [&](int book_count) {
     write_rows("symbol,side,quantity,price", 65'536,
                [&](int row) { return fmt::format("S{},buy,1,1", row % book_count); });
+    std::string opening = "symbol,position,cash,fees\n";
+    for (int book = book_count - 1; book >= 0; --book) opening += fmt::format("S{},1,2,3\n", book);
+    write_file({0}, "opening.csv", opening);
     set_fault({0}, {"block", "open", ".rankscan-", "replay-worker"});
     remove(get_marker_path());
-    start_command(0, "replay -n 2 --steps 1 --trades trades.csv --closing closing.csv");
+    // With a core of its own, rank 1 would lead a lane, and keep the buffers of that lane's scans.
+    start_command(0, "replay -n 2 --cores 1 --steps 1 --trades trades.csv --opening opening.csv --closing closing.csv");
     EXPECT_TRUE(wait_for_fault());
     const std::string status = read_file(fmt::format("/proc/{}/status", find_rank_process(*launchers_[0], 1)));
     kill_host(0);
     return std::stoi(find_matches(status, R"(RssAnon:\s*(\d+))").at(0)) / 1024;
   };
   const int added_mib = measure_follower(65'536) - measure_follower(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(added_mib, 16), "added_mib");
+  EXPECT_LE(added_mib, 16);
 }
 
 // With the limit of 2^20 partitions, one step creates a million files.

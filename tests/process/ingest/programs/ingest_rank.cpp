@@ -37,7 +37,7 @@ int main() {
   Communicator communicator = Communicator::connect();
   try {
     const replay::IngestedInput input = replay::ingest_trades(communicator, options);
-    fmt::print("result {} {:016x} {:016x}\n", input.summary.event_count, input.summary.fingerprint,
+    fmt::print("result {} {:016x} {:016x}\n", input.totals.event_count, input.totals.fingerprint,
                input.events.get_fingerprint());
   } catch (const replay::InputError& error) {
     fmt::print("result {}\n", error.what());
