@@ -10,39 +10,49 @@
 #include "base/assert.hpp"
 #include "replay/reconciliation/file_boundaries.hpp"
 #include "replay/reconciliation/key_folding.hpp"
+#include "replay/reconciliation/key_runs.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// The channels of what each sort of the join writes. The edits have a partition for each block.
-constexpr std::size_t kEditChannel = 0;
-constexpr std::size_t kLinkChannel = 1;
-constexpr std::size_t kTradeChannel = 2;
+// The channels of what each sort of the join writes. The edits and the links have a partition for each block.
+constexpr std::size_t kTradeChannel = 0;
+constexpr std::size_t kEditChannel = 1;
+constexpr std::size_t kLinkChannel = 2;
 
 constexpr std::uint64_t kEncodedRowBytes = 192;
 
-// Passes the sorted records of the task's partition of all `shuffles` to `consume`.
+// Passes the sorted records of one partition of all `shuffles` to `consume`.
 template <typename Record, typename Consumer>
-auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, const InputLayout& layout,
-                    const TaskContext& context, const Consumer& consume) {
+auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, std::size_t partition,
+                    const InputLayout& layout, const TaskContext& context, const Consumer& consume) {
   ExternalSorter<Record> sorter(layout.limits);
   for (const Shuffle& shuffle : shuffles) {
-    shuffle.visit_records<Record>(channel, context.task_index, context,
+    shuffle.visit_records<Record>(channel, partition, context,
                                   [&](Record&& record) { sorter.add_record(std::move(record)); });
   }
   sorter.finish_input();
   return consume(sorter);
 }
 
-// The channel of a row is its comparison.
-void send_row(const InputLayout& layout, const Candidates& candidates, std::uint32_t comparison, Row row,
-              ShuffleWriter& writer) {
-  if (comparison == kKeyComparison) {
-    add_key_uses(layout, std::move(row), [&](const KeyUse& use) { writer.send_record(comparison, use); });
-  } else {
-    const ValueComparison& values = candidates.value_comparisons[comparison - kFirstValueComparison];
-    writer.send_record(comparison, ValueUse(values, std::move(row)));
-  }
+// In the shuffle of `fetch`, the channel of a row is its comparison. This last one has the edits of the skipped rows.
+std::size_t get_skip_channel(const Candidates& candidates) {
+  return kFirstValueComparison + candidates.value_comparisons.size();
+}
+
+KeyRunOutput make_key_output(const InputLayout& layout, const Candidates& candidates, ShuffleWriter& writer) {
+  const std::size_t partition_count = writer.get_partition_count(kKeyComparison);
+  // A hash cannot be compressed, so join_keys computes it again.
+  const auto send_use = [&writer, partition_count](KeyUse& use) {
+    writer.append_record(kKeyComparison, std::exchange(use.hash, 0) % partition_count, use);
+  };
+  return {[&layout, send_use](Row row, std::uint32_t omitted_row_count) {
+            add_key_uses(layout, std::move(row), send_use, omitted_row_count);
+          },
+          [&writer, partition_count, channel = get_skip_channel(candidates)](std::uint64_t row_index) {
+            writer.append_record(channel, writer.get_task_index() % partition_count,
+                                 RowEdit{row_index, RowEdit::Kind::kRemove});
+          }};
 }
 
 // Finds the rows that candidates of the kind kKeyLookup name.
@@ -84,7 +94,9 @@ class KeyLookup {
   std::vector<std::uint64_t> row_values_;
 };
 
-void send_candidate_rows(ParsedInput& input, const Candidates& candidates, ShuffleWriter& writer) {
+// `amendment_count` is that of the whole input.
+void send_candidate_rows(ParsedInput& input, const Candidates& candidates, std::uint64_t amendment_count,
+                         ShuffleWriter& writer) {
   const InputLayout& layout = input.get_layout();
   const std::size_t block_index = writer.get_task_index();
   std::vector<Candidate> selected;
@@ -101,6 +113,7 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
   std::ranges::sort(selected);
   KeyLookup lookup(layout.schema, std::move(key_values));
   const NumberedBlock block(layout, block_index, input.open_block(block_index, writer.get_context()));
+  KeyRunFilter key_runs(layout.schema, amendment_count, make_key_output(layout, candidates, writer));
   auto next = selected.begin();
   for (const BlockIndex::Batch& batch : block.get_batches()) {
     const auto end = std::lower_bound(next, selected.end(), Candidate{batch.first_row + batch.row_count});
@@ -114,10 +127,17 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
     }
     std::ranges::sort(batch_candidates);
     batch_candidates.erase(std::unique(batch_candidates.begin(), batch_candidates.end()), batch_candidates.end());
-    for (const auto [row, comparison] : batch_candidates) {
-      send_row(layout, candidates, comparison, block.get_row(batch, rows, row - batch.first_row), writer);
+    for (const auto [block_row, comparison] : batch_candidates) {
+      Row row = block.get_row(batch, rows, block_row - batch.first_row);
+      if (comparison == kKeyComparison) {
+        key_runs.add_row(std::move(row));
+      } else {
+        const ValueComparison& values = candidates.value_comparisons[comparison - kFirstValueComparison];
+        writer.send_record(comparison, ValueUse(values, std::move(row)));
+      }
     }
   }
+  key_runs.finish_block();
 }
 
 // The block's partition has the keys of all amendments with the values in its ranges.
@@ -166,11 +186,22 @@ EditedBlock join_block(ParsedInput& input, const Shuffle& candidates, std::size_
   return block;
 }
 
+JoinSummary join_keys(const InputLayout& layout, const Shuffle& rows, const TaskContext& context,
+                      const JoinOutput& output) {
+  ExternalSorter<KeyUse> uses(layout.limits);
+  rows.visit_records<KeyUse>(kKeyComparison, context.task_index, context, [&](KeyUse use) {
+    use.hash = hash_key_use(layout, use);
+    uses.add_record(std::move(use));
+  });
+  uses.finish_input();
+  return resolve_keys(layout, uses, output);
+}
+
 EarliestError compare_rows(const InputLayout& layout, const Candidates& candidates, const Shuffle& rows,
                            const TaskContext& context) {
   EarliestError error;
   for (std::size_t index = 0; index < candidates.value_comparisons.size(); ++index) {
-    sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, layout, context,
+    sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, context.task_index, layout, context,
                              [&](ExternalSorter<ValueUse>& sorter) {
                                check_equal_rows(layout, candidates.value_comparisons[index], sorter, error);
                              });
@@ -178,48 +209,130 @@ EarliestError compare_rows(const InputLayout& layout, const Candidates& candidat
   return error;
 }
 
-// Runs one sort of the join, and returns its summary.
-template <typename Function>
-JoinSummary run_sort(StageRunner& stages, const InputLayout& layout, const Stage& stage, const Function& sort_rows,
-                     JoinedRows& result) {
-  const std::size_t partition_count = stage.tasks.size();
-  auto [summaries, shuffle] = stages.write_shuffle(
-      stage, {{layout.blocks.size(), partition_count, partition_count}, result.row_count * kEncodedRowBytes},
-      ShuffleRetention::kReplicated, [&](ShuffleWriter& writer) {
-        const auto add_edit = [&](const RowEdit& edit) {
-          const auto block = std::ranges::upper_bound(layout.blocks, edit.row_index, {},
-                                                      [](const LayoutBlock& entry) { return entry.rows.end; });
-          writer.append_record(kEditChannel, block - layout.blocks.begin(), edit);
-        };
-        return sort_rows(writer.get_context(),
-                         JoinOutput{add_edit, [&](const ChainLink& link) { writer.send_record(kLinkChannel, link); },
-                                    [&](const TradeRow& row) { writer.send_record(kTradeChannel, row); }});
-      });
-  JoinSummary total;
-  for (const JoinSummary& summary : summaries) total.add_summary(summary);
-  result.summary.add_summary(total);
-  result.shuffles.push_back(std::move(shuffle));
-  return total;
+void send_unsent_rows(ParsedInput& input, const Shuffle& links, std::size_t block_index, ShuffleWriter& writer) {
+  std::vector<ChainLink> unsent_rows;
+  links.visit_records<ChainLink>(kLinkChannel, block_index, writer.get_context(), [&](const ChainLink& link) {
+    if (link.kind == ChainLink::Kind::kTradeOfUnsentRow) unsent_rows.push_back(link);
+  });
+  if (unsent_rows.empty()) return;
+  std::sort(unsent_rows.begin(), unsent_rows.end());
+  const NumberedBlock block(input.get_layout(), block_index, input.open_block(block_index, writer.get_context()));
+  auto next = unsent_rows.begin();
+  for (const BlockIndex::Batch& batch : block.get_batches()) {
+    const std::uint64_t first_index = block.get_entry().rows.begin + batch.first_row;
+    const auto end = std::lower_bound(next, unsent_rows.end(), ChainLink{first_index + batch.row_count});
+    if (next == end) continue;
+    for (const PackedBatch rows = block.load_batch(batch); next != end; ++next) {
+      writer.send_record(kTradeChannel,
+                         TradeRow{next->other_index, block.get_row(batch, rows, next->row_index - first_index)});
+    }
+  }
 }
 
-JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates candidates, JoinedRows& result) {
-  const std::uint64_t byte_count = result.row_count * kEncodedRowBytes;
-  const InputLayout& layout = input.get_layout();
-  const std::vector partition_counts(kFirstValueComparison + candidates.value_comparisons.size(),
-                                     count_partitions(byte_count, layout.limits.partition_bytes));
-  Stage stage = input.make_block_stage("fetch", layout.list_block_indices());
-  stage.waits_for_disk = true;
-  const Shuffle rows = stages.send_shuffle(stage, {partition_counts, byte_count}, [&](ShuffleWriter& writer) {
-    send_candidate_rows(input, candidates, writer);
-  });
-  const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
-    JoinSummary summary = sort_partition<KeyUse>({&rows, 1}, kKeyComparison, layout, context,
-                                                 [&](auto& uses) { return resolve_keys(layout, uses, output); });
-    summary.error.add_error(compare_rows(layout, candidates, rows, context));
-    return summary;
-  };
-  return run_sort(stages, layout, make_partition_stage("join", rows, kKeyComparison), sort_rows, result);
-}
+// The sorts of the join. Each shuffle that is no checkpoint is removed as soon as the next one no longer needs it.
+class JoinStages {
+ public:
+  JoinStages(StageRunner& stages, ParsedInput& input, std::uint64_t candidate_count)
+      : stages_(stages), input_(input), layout_(input.get_layout()) {
+    for (std::size_t block = 0; block < layout_.blocks.size(); ++block) {
+      const std::uint32_t amendment_count = layout_.blocks[block].summary.amendment_count;
+      amendment_count_ += amendment_count;
+      if (amendment_count > 0) amending_blocks_.push_back(block);
+    }
+    byte_count_ = (candidate_count + amendment_count_) * kEncodedRowBytes;
+    partition_count_ = count_partitions(byte_count_, layout_.limits.partition_bytes);
+  }
+
+  JoinedRows join_rows(Candidates&& candidates) {
+    if (byte_count_ == 0 || layout_.blocks.empty()) return {};
+    result_.shuffles.push_back(join_by_key(std::move(candidates)));
+    if (result_.summary.trade_row_count > 0) result_.shuffles.push_back(join_by_trade());
+    return std::move(result_);
+  }
+
+ private:
+  template <typename Function>
+  Shuffle run_sort(const Stage& stage, ShuffleRetention retention, const Function& sort_rows) {
+    const std::size_t block_count = layout_.blocks.size();
+    auto [summaries, shuffle] = stages_.write_shuffle(
+        stage, {{partition_count_, block_count, block_count}, byte_count_}, retention, [&](ShuffleWriter& writer) {
+          const auto send_to_block = [&](std::size_t channel, const auto& record) {
+            const auto block = std::ranges::upper_bound(layout_.blocks, record.row_index, {},
+                                                        [](const LayoutBlock& entry) { return entry.rows.end; });
+            writer.append_record(channel, block - layout_.blocks.begin(), record);
+          };
+          return sort_rows(
+              writer.get_context(),
+              JoinOutput{std::bind_front(send_to_block, kEditChannel), std::bind_front(send_to_block, kLinkChannel),
+                         [&](const TradeRow& row) { writer.send_record(kTradeChannel, row); }});
+        });
+    result_.summary.has_unresolved_link = false;  // This sort has replaced the links.
+    for (const JoinSummary& summary : summaries) result_.summary.add_summary(summary);
+    return std::move(shuffle);
+  }
+
+  Shuffle join_by_key(Candidates candidates) {
+    const std::size_t skip_channel = get_skip_channel(candidates);
+    Stage stage = input_.make_block_stage("fetch", layout_.list_block_indices());
+    stage.waits_for_disk = true;
+    const Shuffle rows = stages_.send_shuffle(
+        stage, {std::vector(skip_channel + 1, partition_count_), byte_count_},
+        [&](ShuffleWriter& writer) { send_candidate_rows(input_, candidates, amendment_count_, writer); });
+    const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
+      JoinSummary summary = join_keys(layout_, rows, context, output);
+      summary.error.add_error(compare_rows(layout_, candidates, rows, context));
+      rows.visit_records<RowEdit>(skip_channel, context.task_index, context, [&](const RowEdit& edit) {
+        output.add_edit(edit);
+        ++summary.counts.duplicate_count;
+      });
+      return summary;
+    };
+    return run_sort(make_partition_stage("join", rows, kKeyComparison), ShuffleRetention::kReplicated, sort_rows);
+  }
+
+  // One round of pointer jumping.
+  Shuffle follow_corrections(const Shuffle& links) {
+    Stage stage = input_.make_block_stage("follow corrections", amending_blocks_);
+    stage.get_locality = [this, get_block_locality = links.make_locality(kLinkChannel)](std::size_t task) {
+      return get_block_locality(amending_blocks_[task]);
+    };
+    return run_sort(stage, ShuffleRetention::kCopied, [&](const TaskContext& context, const JoinOutput& output) {
+      return sort_partition<ChainLink>({&links, 1}, kLinkChannel, amending_blocks_[context.task_index], layout_,
+                                       context, [&](auto& sorter) { return follow_links(layout_, sorter, output); });
+    });
+  }
+
+  Shuffle join_by_trade() {
+    std::optional<Shuffle> last_round;
+    const auto get_links = [&]() -> const Shuffle& { return last_round ? *last_round : result_.shuffles.front(); };
+    while (result_.summary.has_unresolved_link) last_round.emplace(follow_corrections(get_links()));
+    const bool has_unsent_row = result_.summary.has_unsent_row;
+    if (has_unsent_row) {
+      result_.shuffles.push_back(stages_.send_shuffle(
+          input_.make_block_stage("fetch corrections", amending_blocks_), {{partition_count_}, byte_count_},
+          [&](ShuffleWriter& writer) {
+            send_unsent_rows(input_, get_links(), amending_blocks_[writer.get_task_index()], writer);
+          }));
+    }
+    const auto sort_trades = [&](const TaskContext& context, const JoinOutput& output) {
+      return sort_partition<TradeRow>(result_.shuffles, kTradeChannel, context.task_index, layout_, context,
+                                      [&](auto& rows) { return amend_trades(layout_, rows, output); });
+    };
+    Shuffle edits = run_sort(make_partition_stage("amend", result_.shuffles.back(), kTradeChannel),
+                             ShuffleRetention::kReplicated, sort_trades);
+    if (has_unsent_row) result_.shuffles.pop_back();
+    return edits;
+  }
+
+  StageRunner& stages_;
+  ParsedInput& input_;
+  const InputLayout& layout_;
+  std::vector<std::size_t> amending_blocks_;  // Those with an amendment. No other has links.
+  std::uint64_t amendment_count_ = 0;
+  std::uint64_t byte_count_ = 0;  // An estimate, of all rows that take part.
+  std::size_t partition_count_ = 0;
+  JoinedRows result_;
+};
 
 }  // namespace
 
@@ -236,29 +349,9 @@ EditedBlock JoinedRows::open_block(ParsedInput& input, std::size_t block_index, 
 }
 
 JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candidates) {
-  const InputLayout& layout = input.get_layout();
   if (candidates.is_joined_by_block) return {.block_candidates = std::move(candidates)};
-  JoinedRows result{candidates.candidate_count};
-  for (const LayoutBlock& block : layout.blocks) result.row_count += block.summary.amendment_count;
-  if (result.row_count == 0 || layout.blocks.empty()) return result;
-  JoinSummary latest = join_by_key(stages, input, std::move(candidates), result);
-  const auto sort_links = [&](const TaskContext& context, const JoinOutput& output) {
-    return sort_partition<ChainLink>({&result.shuffles.back(), 1}, kLinkChannel, layout, context,
-                                     [&](auto& links) { return follow_links(layout, links, output); });
-  };
-  while (latest.has_unresolved_link) {
-    const Stage stage = make_partition_stage("follow corrections", result.shuffles.back(), kLinkChannel);
-    latest = run_sort(stages, layout, stage, sort_links, result);
-  }
-  const auto sort_trades = [&](const TaskContext& context, const JoinOutput& output) {
-    return sort_partition<TradeRow>(result.shuffles, kTradeChannel, layout, context,
-                                    [&](auto& rows) { return amend_trades(layout, rows, output); });
-  };
-  if (result.summary.trade_row_count > 0) {
-    run_sort(stages, layout, make_partition_stage("amend", result.shuffles.front(), kTradeChannel), sort_trades,
-             result);
-  }
-  return result;
+  JoinStages join(stages, input, candidates.candidate_count);
+  return join.join_rows(std::move(candidates));
 }
 
 EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary) {

@@ -11,7 +11,6 @@
 namespace rankscan::replay {
 
 struct JoinedRows {
-  std::uint64_t row_count = 0;  // At most this many rows take part.
   JoinSummary summary{};
   std::vector<Shuffle> shuffles{};
   std::optional<Candidates> block_candidates{};  // If they are joined by block. The other members are then empty.

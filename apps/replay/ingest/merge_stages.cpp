@@ -9,7 +9,7 @@ namespace rankscan::replay {
 namespace {
 
 // A partition is sorted in memory. With 16 samples, one of eight times this mean, which no block could hold, has a
-// probability below 10^-35.
+// probability below 10^-35. sample_times counts a long row several times, so the mean is also at most 32 MiB of text.
 constexpr std::uint64_t kMaxPartitionRowCount = std::uint64_t{1} << (kBlockRowBits - 3);
 constexpr std::uint64_t kPartitionSampleCount = 16;
 

@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::uint64_t kGroupBytes = std::uint64_t{256} << 20U;
 constexpr std::uint64_t kMaxGroupCount = 64;
+constexpr std::size_t kMinCompressedFrameBytes = 512;
+// Long frames compress better and faster, but each partition has a pending one.
+constexpr std::size_t kMaxFrameBytes = 64 << 10;
+constexpr std::size_t kPendingChannelBytes = 16 << 20;
 
 }  // namespace
 
@@ -27,11 +31,19 @@ ShuffleWriter::PendingRecords& ShuffleWriter::find_pending_records(std::size_t c
   return pending_records_[channel][partition];
 }
 
+void ShuffleWriter::append_frame(std::size_t channel, std::size_t partition, FrameSize size) {
+  PendingRecords& pending = pending_records_[channel][partition];
+  const std::vector<std::byte> latest_bytes = std::exchange(pending.writer, {}).take_bytes();
+  pending.bytes.insert(pending.bytes.end(), latest_bytes.begin(), latest_bytes.end());
+  const std::size_t full_bytes = std::min(kPendingChannelBytes / get_partition_count(channel), kMaxFrameBytes);
+  if (size == FrameSize::kFull && pending.bytes.size() < full_bytes) return;
+  append_bytes(channel, partition, encode_frame(std::exchange(pending, {}).bytes, kMinCompressedFrameBytes));
+}
+
 void ShuffleWriter::flush_records() {
   for (std::size_t channel = 0; channel < pending_records_.size(); ++channel) {
     for (std::size_t partition = 0; partition < pending_records_[channel].size(); ++partition) {
-      PendingRecords& pending = pending_records_[channel][partition];
-      if (pending.record_count > 0) append_bytes(channel, partition, std::exchange(pending, {}).writer.take_bytes());
+      if (pending_records_[channel][partition].record_count > 0) append_frame(channel, partition, FrameSize::kAny);
     }
   }
 }

@@ -65,8 +65,7 @@ class ShuffleWriter {
   void append_record(std::size_t channel, std::size_t partition, const Record& record) {
     PendingRecords& pending = find_pending_records(channel, partition);
     pending.writer.write(record);
-    if (++pending.record_count == kPendingRecordCount)
-      append_bytes(channel, partition, std::exchange(pending, {}).writer.take_bytes());
+    if (++pending.record_count % kPendingRecordCount == 0) append_frame(channel, partition, FrameSize::kFull);
   }
   // To the partition that Record::get_partition_key() selects.
   template <typename Record>
@@ -78,12 +77,15 @@ class ShuffleWriter {
  private:
   // An allocation and a call for each record would cost more than its encoding.
   static constexpr std::size_t kPendingRecordCount = 32;
+  enum class FrameSize : std::uint8_t { kAny, kFull };  // With kFull, too few records remain pending.
   struct PendingRecords {
+    std::vector<std::byte> bytes;  // Of the records before those of `writer`.
     FieldWriter writer;
     std::size_t record_count = 0;
   };
 
   PendingRecords& find_pending_records(std::size_t channel, std::size_t partition);
+  void append_frame(std::size_t channel, std::size_t partition, FrameSize size);
 
   const ShuffleShape& shape_;
   DataSetWriter& writer_;
@@ -117,8 +119,11 @@ class Shuffle {
   template <typename Record, typename Visitor>
   void visit_records(std::size_t channel, std::size_t partition, const TaskContext& context,
                      const Visitor& visit) const {
-    visit_bytes(channel, partition, context, [&](Bytes bytes) {
-      while (!bytes.empty()) visit(take_intermediate<Record>(bytes));
+    visit_bytes(channel, partition, context, [&](Bytes frames) {
+      while (!frames.empty()) {
+        const std::vector<std::byte> records = take_frame(frames);
+        for (Bytes bytes = records; !bytes.empty();) visit(take_intermediate<Record>(bytes));
+      }
     });
   }
 

@@ -48,6 +48,7 @@ struct SideTasks {
 enum class ShuffleRetention : std::uint8_t {
   kRecomputed,  // It has one copy. All that its tasks read outlives it.
   kReplicated,  // It outlives its input, and is a checkpoint. No later stage reads an earlier recomputed shuffle.
+  kCopied,      // It outlives its input, but is no checkpoint. No stage after the next checkpoint reads it.
 };
 
 template <typename Result>

@@ -24,11 +24,11 @@ HiddenAmendmentCheck::Scope HiddenAmendmentCheck::make_scope(const std::string& 
   return has_global_keys_ ? Scope() : Scope(book_name, is_sale);
 }
 
-void HiddenAmendmentCheck::add_row(const Row& row, bool is_reference) {
-  row.amendment.hidden == HiddenAmendment::kNone ? add_kept_row(row, is_reference) : add_hidden_row(row);
+void HiddenAmendmentCheck::add_row(const Row& row, bool is_reference, std::uint32_t row_count) {
+  row.amendment.hidden == HiddenAmendment::kNone ? add_kept_row(row, is_reference, row_count) : add_hidden_row(row);
 }
 
-void HiddenAmendmentCheck::add_kept_row(const Row& row, bool is_reference) {
+void HiddenAmendmentCheck::add_kept_row(const Row& row, bool is_reference, std::uint32_t row_count) {
   const bool is_trade = row.action == RowAction::kBook || row.action == RowAction::kCorrect;
   if (!is_reference && !is_trade) return;
   const Event& event = row.event;
@@ -38,7 +38,7 @@ void HiddenAmendmentCheck::add_kept_row(const Row& row, bool is_reference) {
   KeptTrades& trades = trades_[scope];
   if (!is_reference) {
     trades.source = last_sources_[event.quantity < 0 ? 1 : 0].emplace(row.source);
-    trades.standing_count = has_global_keys_ ? 1 : trades.standing_count + 1;
+    trades.standing_count = has_global_keys_ ? 1 : trades.standing_count + row_count;
   } else if (is_trade) {
     trades.standing_count = std::max<std::int64_t>(trades.standing_count, 1);  // It may reinstate the trade.
     trades.kept_corrections.insert(

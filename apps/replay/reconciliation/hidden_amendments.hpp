@@ -38,8 +38,8 @@ class HiddenAmendmentCheck {
   explicit HiddenAmendmentCheck(const InputLayout& layout) noexcept
       : layout_(layout), has_global_keys_(layout.schema.has_global_keys()) {}
 
-  // Takes the rows that have one key, or refer to it, in their order.
-  void add_row(const Row& row, bool is_reference);
+  // Takes the rows that have one key, or refer to it, in their order. A trade counts as `row_count` trades.
+  void add_row(const Row& row, bool is_reference, std::uint32_t row_count);
   // After the last row.
   [[nodiscard]] std::vector<HiddenConflict> list_conflicts() const;
 
@@ -60,7 +60,7 @@ class HiddenAmendmentCheck {
     std::optional<Values> last_hidden_correction;  // Unless a kept one follows it.
   };
 
-  void add_kept_row(const Row& row, bool is_reference);
+  void add_kept_row(const Row& row, bool is_reference, std::uint32_t row_count);
   void add_hidden_row(const Row& row);
   [[nodiscard]] Scope make_scope(const std::string& book_name, bool is_sale) const;
 

@@ -108,12 +108,13 @@ class KeyJoin {
   JoinSummary follow_links(ExternalSorter<ChainLink>& links) {
     std::optional<ChainLink> correction;
     while (links.peek_record() != nullptr) {
-      ChainLink link = links.take_record();
-      if (!link.referring_row) {
-        if (link.is_target_trade) output_.add_link(link);
-        correction = std::move(link);
-      } else if (correction && correction->correction_index == link.correction_index) {
-        add_link(std::move(*link.referring_row), correction->target_index, correction->is_target_trade);
+      const ChainLink link = links.take_record();
+      if (link.kind != ChainLink::Kind::kLaterAmendment) {
+        if (link.kind != ChainLink::Kind::kEarlierCorrection) output_.add_link(link);
+        correction = link;
+      } else if (correction && correction->row_index == link.row_index) {
+        link_unsent_row(link.other_index, correction->other_index,
+                        correction->kind != ChainLink::Kind::kEarlierCorrection);
       }
     }
     return std::move(summary_);
@@ -217,7 +218,7 @@ class KeyJoin {
       if (use.row.amendment.hidden == HiddenAmendment::kBookCorrection) {
         summary_.omitted_corrections.push_back({key, use.row.index, use.row.source});
       }
-      check.add_row(use.row, use.is_reference);
+      check.add_row(use.row, use.is_reference, 1 + use.omitted_row_count);
     }
     for (HiddenConflict& conflict : check.list_conflicts()) {
       if (conflict.scope_hash) {
@@ -244,7 +245,13 @@ class KeyJoin {
 
   void add_to_trade(Row&& row, const Row& trade, KeyState& state) {
     if (!std::exchange(state.has_trade_row, true)) add_trade_row({trade.index, trade});
-    add_link(std::move(row), trade.index, true);
+    if (row.action == RowAction::kCorrect && defines_key(row)) {
+      // A trade with one correction needs no further stage. Further ones would fill the join's checkpoint.
+      if (!keeps_trade_rows_) return link_unsent_row(row.index, trade.index, true);
+      release_trade_rows();
+      output_.add_link({row.index, ChainLink::Kind::kTrade, trade.index});
+    }
+    add_trade_row({trade.index, std::move(row)});
   }
 
   void resolve_repetition(Row&& row, const Row& first, KeyState& state) {
@@ -314,22 +321,20 @@ class KeyJoin {
     } else if (target.action == RowAction::kBook) {
       add_to_trade(std::move(row), target, state);
     } else if (target.action == RowAction::kCorrect) {
-      add_link(std::move(row), target.index, false);
+      link_unsent_row(row.index, target.index, false);
     } else {
       refuse_row(row, key, &target, "the {row} refers to the key {key}, which is that of a cancellation ({earlier})");
     }
   }
 
-  void add_link(Row&& row, std::uint64_t target_index, bool is_target_trade) {
-    if (row.action == RowAction::kCorrect && defines_key(row)) {
-      release_trade_rows();
-      output_.add_link({row.index, std::nullopt, target_index, is_target_trade});
-    }
+  void link_unsent_row(std::uint64_t row_index, std::uint64_t target_index, bool is_target_trade) {
     if (is_target_trade) {
-      add_trade_row({target_index, std::move(row)});
+      summary_.has_unsent_row = true;
+      output_.add_link({row_index, ChainLink::Kind::kTradeOfUnsentRow, target_index});
     } else {
       summary_.has_unresolved_link = true;
-      output_.add_link({target_index, std::move(row)});
+      output_.add_link({row_index, ChainLink::Kind::kEarlierCorrection, target_index});
+      output_.add_link({target_index, ChainLink::Kind::kLaterAmendment, row_index});
     }
   }
 
@@ -433,7 +438,13 @@ class KeyJoin {
 
   void finish_trade(TradeState&& state) {
     if (state.latest.action == RowAction::kCorrect) {
-      output_.add_edit({state.trade.index, RowEdit::Kind::kReplace, {std::move(state.latest)}});
+      Row& latest = state.latest;
+      output_.add_edit({state.trade.index,
+                        RowEdit::Kind::kReplace,
+                        {{.source = latest.source,
+                          .event = latest.event,
+                          .currency = latest.currency,
+                          .kept_values = std::move(latest.kept_values)}}});
     } else if (state.is_cancelled()) {
       const EventTime& trade_time = state.trade.time;
       const EventTime& cancellation_time = state.latest.time;
@@ -506,19 +517,27 @@ void JoinSummary::add_summary(const JoinSummary& other) {
   counts.add_counts(other.counts);
   trade_row_count += other.trade_row_count;
   has_unresolved_link |= other.has_unresolved_link;
+  has_unsent_row |= other.has_unsent_row;
   error.add_error(other.error);
   omitted_corrections.insert(omitted_corrections.end(), other.omitted_corrections.begin(),
                              other.omitted_corrections.end());
   scoped_conflicts.insert(scoped_conflicts.end(), other.scoped_conflicts.begin(), other.scoped_conflicts.end());
 }
 
-void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use) {
-  KeyUse use{.scope = layout.schema.has_global_keys() ? 0 : row.event.book, .row = std::move(row)};
+std::uint64_t hash_key_use(const InputLayout& layout, const KeyUse& use) {
+  // A reversal without a key meets no other row, and may go to any partition.
+  const std::uint64_t seed = use.get_key().empty() ? use.row.index : use.scope;
+  return hash_object(fold_key(use.get_key(), count_key_parts(layout.schema)), seed) & layout.limits.hash_mask;
+}
+
+void add_key_uses(const InputLayout& layout, Row row, const std::function<void(KeyUse&)>& add_use,
+                  std::uint32_t omitted_row_count) {
+  KeyUse use{.scope = layout.schema.has_global_keys() ? 0 : row.event.book,
+             .row = std::move(row),
+             .omitted_row_count = omitted_row_count};
   const auto add_key = [&](bool is_reference) {
     use.is_reference = is_reference;
-    // A reversal without a key meets no other row, and may go to any partition.
-    const std::uint64_t seed = use.get_key().empty() ? use.row.index : use.scope;
-    use.hash = hash_object(fold_key(use.get_key(), count_key_parts(layout.schema)), seed) & layout.limits.hash_mask;
+    use.hash = hash_key_use(layout, use);
     add_use(use);
   };
   const bool has_reference = !use.row.amendment.referenced_key.empty();

@@ -4,7 +4,7 @@
 // It has three partitioned sorts, of only the rows that the hash filter has selected:
 // 1. By key. The first row with a key defines it, and each amendment gets the row that defines its reference.
 // 2. By that row, if it is a correction with a key of its own. Pointer jumping finds the trade at the start of such a
-//    chain in a logarithmic number of rounds.
+//    chain in a logarithmic number of rounds. The rows of the chain stay in their blocks until then.
 // 3. By trade. Its amendments apply in order. For a trade without such a chain, that is a part of the first sort.
 #pragma once
 
@@ -31,12 +31,14 @@ struct KeyUse {
   bool is_reference = false;
   std::uint32_t scope = 0;  // The book of an undeclared key.
   Row row;
+  std::uint32_t omitted_row_count = 0;  // As in KeyRunOutput.
 
   [[nodiscard]] const std::string& get_key() const noexcept {
     return is_reference ? row.amendment.referenced_key : row.key;
   }
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
-  static auto get_fields(auto& self) { return std::tie(self.hash, self.is_reference, self.scope, self.row); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.hash, self.is_reference, self.scope, self.row, self.omitted_row_count);
+  }
   friend bool operator<(const KeyUse& left, const KeyUse& right) {
     if (left.hash != right.hash) return left.hash < right.hash;
     return std::tie(left.scope, left.get_key(), left.row.index) <
@@ -44,21 +46,22 @@ struct KeyUse {
   }
 };
 
-// Either the correction `correction_index` and how far its chain has been followed, or a row that refers to it.
+// It has no values of a row, because each round of pointer jumping writes all links again.
 struct ChainLink {
-  std::uint64_t correction_index = 0;
-  std::optional<Row> referring_row;
-  std::uint64_t target_index = 0;
-  bool is_target_trade = false;
+  // What the row `other_index` is to the amendment `row_index`. An amendment has at most one link of the first three.
+  enum class Kind : std::uint8_t {
+    kTrade,              // Its trade, and the amendment is already a TradeRow.
+    kTradeOfUnsentRow,   // Its trade, and the amendment must be fetched from its block.
+    kEarlierCorrection,  // The earliest known correction of its chain.
+    kLaterAmendment,     // One whose kEarlierCorrection it is.
+  };
 
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_object(correction_index); }
-  static auto get_fields(auto& self) {
-    return std::tie(self.correction_index, self.referring_row, self.target_index, self.is_target_trade);
-  }
-  friend bool operator<(const ChainLink& left, const ChainLink& right) {
-    return std::pair(left.correction_index, left.referring_row.has_value()) <
-           std::pair(right.correction_index, right.referring_row.has_value());
-  }
+  std::uint64_t row_index = 0;
+  Kind kind = Kind::kTrade;
+  std::uint64_t other_index = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.row_index, self.kind, self.other_index); }
+  friend bool operator<(const ChainLink& left, const ChainLink& right) { return get_fields(left) < get_fields(right); }
 };
 
 // A trade itself, an amendment of it, or a repetition.
@@ -101,14 +104,15 @@ struct JoinSummary {
   JoinCounts counts;
   std::uint64_t trade_row_count = 0;
   bool has_unresolved_link = false;  // The links need another round.
+  bool has_unsent_row = false;       // A link is of the kind kTradeOfUnsentRow.
   EarliestError error;
   std::vector<OmittedCorrection> omitted_corrections;
   std::vector<HiddenConflict> scoped_conflicts;  // Each has a scope_hash.
 
   void add_summary(const JoinSummary& other);
   static auto get_fields(auto& self) {
-    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error, self.omitted_corrections,
-                    self.scoped_conflicts);
+    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.has_unsent_row, self.error,
+                    self.omitted_corrections, self.scoped_conflicts);
   }
 };
 
@@ -119,8 +123,11 @@ struct JoinOutput {
   std::function<void(const TradeRow&)> add_trade_row;
 };
 
+// The value of KeyUse::hash.
+[[nodiscard]] std::uint64_t hash_key_use(const InputLayout& layout, const KeyUse& use);
 // The input of the first sort, for a row that amends a trade or that the filter has selected.
-void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use);
+void add_key_uses(const InputLayout& layout, Row row, const std::function<void(KeyUse&)>& add_use,
+                  std::uint32_t omitted_row_count = 0);
 
 // Each takes all records of one partition. The first also checks the spellings of the keys.
 [[nodiscard]] JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses,

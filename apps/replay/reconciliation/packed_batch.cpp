@@ -11,6 +11,8 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr std::size_t kMinCompressedHeaderBytes = 4096;  // A header with about 40 amendments.
+
 // The greatest power of ten that divides all values of a column, as far as its base and scale show that.
 unsigned find_exponent(std::uint64_t base, std::uint64_t scale, unsigned value_bits) {
   const auto is_small = [](std::uint64_t value, unsigned bits) { return std::bit_width(value) + bits <= 62; };
@@ -225,7 +227,7 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
     reverse_rows(header.payments, batch.get_row_count());
   }
   const std::uint64_t header_offset = writer.get_bytes().size();
-  writer.append_bytes(encode_fields(header));
+  writer.append_bytes(encode_frame(encode_fields(header), kMinCompressedHeaderBytes));
   writer.append_bytes(std::as_bytes(std::span(&header_offset, 1)));
   return writer.get_bytes();
 }
@@ -238,7 +240,8 @@ PackedBatch::PackedBatch(std::size_t byte_count, const std::function<void(std::s
   const std::size_t header_end = bytes.size() - sizeof header_offset;
   std::memcpy(&header_offset, &bytes[header_end], sizeof header_offset);
   if (header_offset > header_end) throw_corrupt_intermediate();
-  header_ = decode_intermediate<Header>(bytes.first(header_end).subspan(header_offset));
+  Bytes frame = bytes.first(header_end).subspan(header_offset);
+  header_ = decode_intermediate<Header>(take_frame(frame));
 }
 
 std::string_view PackedBatch::get_text(const Text& text, std::size_t row, std::string& buffer) const {

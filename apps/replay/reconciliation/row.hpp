@@ -59,7 +59,7 @@ struct HashedRow {
 struct RowEdit {
   enum class Kind : std::uint8_t {
     kRemove,
-    kReplace,  // By the values of `replacement`. The row keeps its key, its time and its index.
+    kReplace,  // By the source, the event, the currency and the kept values of `replacement`, which has no others.
     kReverse,  // The row is a cancellation that books the opposite trade.
     // The trade is dated after its own cancellation, so its time is wrong and must not become the book's last.
     kRemoveMisdated,

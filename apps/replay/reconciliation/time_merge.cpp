@@ -14,6 +14,7 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::size_t kPieceRowCount = 2048;
+constexpr std::size_t kPieceTextBytes = 128 << 10;
 
 // Whether their nanoseconds order any two times of these forms. A date has no order within its day.
 bool are_comparable(const EventTime& left, const EventTime& right) noexcept {
@@ -37,11 +38,23 @@ void visit_final_rows(const EditedBlock& block, const Visitor& visit) {
   }
 }
 
+// The result may be in `buffer`.
+std::string_view get_final_value(const PackedBatch& rows, std::size_t row, const Row* replacement, std::size_t column,
+                                 std::string& buffer) {
+  return replacement != nullptr ? replacement->kept_values.at(column) : rows.get_kept_value(column, row, buffer);
+}
+
 // Rows without their sequence numbers, which order only the rows of one file.
 struct CollectedRows {
   RowBatch batch;
   std::vector<SourceRow> source_rows;
   std::string text_buffer;
+
+  [[nodiscard]] bool is_full() const noexcept {
+    std::size_t text_bytes = batch.keys.get_bytes().size();
+    for (const TextColumn& column : batch.kept_columns) text_bytes += column.get_bytes().size();
+    return source_rows.size() == kPieceRowCount || text_bytes >= kPieceTextBytes;
+  }
 
   // `event` and `source` are the row's own, with the numbers of the whole input.
   void append_row(const PackedBatch& rows, std::size_t row, const Event& event, const SourceRow& source,
@@ -56,8 +69,7 @@ struct CollectedRows {
     batch.currencies.push_back(replaces_currency ? replacement->currency : rows.get_currency(row));
     batch.kept_columns.resize(rows.get_kept_column_count());
     for (std::size_t column = 0; column < batch.kept_columns.size(); ++column) {
-      batch.kept_columns[column].push_back(replacement != nullptr ? replacement->kept_values.at(column)
-                                                                  : rows.get_kept_value(column, row, text_buffer));
+      batch.kept_columns[column].push_back(get_final_value(rows, row, replacement, column, text_buffer));
     }
     if (batch.actions.back() != RowAction::kBook) batch.amendments.emplace_back(*rows.find_amendment(row)).row = index;
     if (const StatedPayment* const payment = event.kind != EventKind::kTrade ? rows.find_payment(row) : nullptr) {
@@ -76,13 +88,19 @@ struct CollectedRows {
 
 TimeSample sample_times(const EditedBlock& block, std::uint64_t interval) {
   TimeSample sample;
-  visit_final_rows(block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row*) {
+  std::string buffer;
+  visit_final_rows(block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row* replacement) {
     const TimedRow event{rows.get_time(row), block.rows.get_source_row(rows, row)};
     if (!sample.first_event) sample.first_event = event;
     if (!sample.incomparable_event && !are_comparable(event.time, sample.first_event->time)) {
       sample.incomparable_event = event;
     }
-    if (hash_object(key.row_index) <= UINT64_MAX / interval) sample.keys.push_back(key);
+    std::size_t text_bytes = rows.get_key(row, buffer).size();
+    for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
+      text_bytes += get_final_value(rows, row, replacement, column, buffer).size();
+    }
+    const std::uint64_t weight = std::clamp<std::uint64_t>(text_bytes / kSampledRowBytes, 1, interval);
+    if (hash_object(key.row_index) <= UINT64_MAX / interval * weight) sample.keys.push_back(key);
   });
   return sample;
 }
@@ -125,7 +143,7 @@ void divide_events(const EditedBlock& block, std::span<const MergeKey> splitters
     const std::size_t partition = std::ranges::upper_bound(splitters, key) - splitters.begin();
     CollectedRows& collected = partitions[partition];
     collected.append_row(rows, row, block.rows.get_event(rows, row), block.rows.get_source_row(rows, row), replacement);
-    if (collected.source_rows.size() == kPieceRowCount) flush_rows(partition, collected);
+    if (collected.is_full()) flush_rows(partition, collected);
   });
   for (auto& [partition, rows] : partitions) flush_rows(partition, rows);
 }
@@ -153,7 +171,7 @@ std::optional<BlockSummary> PieceMerger::write_block(const InputLayout& layout,
   for (const Entry& entry : entries_) {
     const PackedBatch& piece = pieces_[entry.piece];
     collected.append_row(piece, entry.row, piece.get_event(entry.row), piece.get_source_row(entry.row), nullptr);
-    if (collected.source_rows.size() < kPieceRowCount && &entry != &entries_.back()) continue;
+    if (!collected.is_full() && &entry != &entries_.back()) continue;
     builder.append_batch(collected.batch, collected.source_rows);
     collected.clear_rows();
   }

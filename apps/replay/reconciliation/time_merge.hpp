@@ -30,7 +30,10 @@ struct TimeSample {
   static auto get_fields(auto& self) { return std::tie(self.keys, self.first_event, self.incomparable_event); }
 };
 
-// It takes the key of about one event in `interval`. The choice depends only on the index of the row.
+inline constexpr std::size_t kSampledRowBytes = 64;
+
+// It takes the key of about one event in `interval`. A long row counts as one event for each kSampledRowBytes of its
+// key and kept values, so that equal numbers of samples also bound the bytes. The choice is deterministic.
 [[nodiscard]] TimeSample sample_times(const EditedBlock& block, std::uint64_t interval);
 // `samples` are those of all blocks. Throws InputError for the first event whose order is open.
 void check_comparable_times(const InputLayout& layout, std::span<const TimeSample> samples);

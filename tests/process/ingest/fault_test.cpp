@@ -159,8 +159,8 @@ std::string make_test_name(const testing::TestParamInfo<std::string_view>& stage
 
 INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
                          testing::Values("survey", "scan", "parse", "hash rows", "match", "fetch", "join",
-                                         "follow corrections", "amend", "send files", "compare files", "summarize",
-                                         "check order", "pack"),
+                                         "follow corrections", "fetch corrections", "amend", "send files",
+                                         "compare files", "summarize", "check order", "pack"),
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 

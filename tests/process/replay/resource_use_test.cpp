@@ -1,6 +1,8 @@
 // Memory, disk space and reads should grow no faster than a job needs. See journal/bugs/tests/open-bugs.md.
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "replay/host_directories.hpp"
 
 namespace rankscan::test {
@@ -69,38 +71,57 @@ TEST_F(KnownIssueResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(long_file_bytes, short_file_bytes * 3 / 2), "long_file_bytes");
 }
 
-TEST_F(KnownIssueResourceUse, AMergeByTimeDoesNotHoldAllLongRowsAtOnce) {
+TEST_F(ResourceUse, AMergeByTimeDoesNotHoldAllLongRowsAtOnce) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
+#endif
   const std::uint64_t input_bytes = write_rows("time,symbol,side,quantity,price,message", 12'000, [](int row) {
     return fmt::format("2031-03-14T10:00:00.{0:06}Z,ACME,buy,1,1,{0:x>8000}", row);
   });
   const Usage usage =
       measure_command("replay -n 1 --cores 1 --steps 200 --trades trades.csv --keep-column message --merge-by time");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(usage.peak_bytes, input_bytes * 3 / 4), "peak_bytes");
+  EXPECT_LT(usage.peak_bytes, input_bytes * 3 / 4);
 }
 
 // The third line decides the refusal.
-TEST_F(KnownIssueResourceUse, TheRowsOfAFrequentKeyAreNotAllSentToOneTask) {
+TEST_F(ResourceUse, TheRowsOfAFrequentKeyAreNotAllSentToOneTask) {
   const std::uint64_t input_bytes =
       write_rows("trade id,symbol,side,quantity,price", 200'000, [](int) { return "T1,ACME,buy,1,1"; });
   const std::uint64_t written_bytes =
       measure_command("replay -n 1 --trades trades.csv --output output", "line 3").written_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(written_bytes, input_bytes), "written_bytes");
+  EXPECT_LE(written_bytes, input_bytes);
+}
+
+TEST_F(ResourceUse, TheRowsOfAFrequentKeyWithAnAmendmentAreNotAllSentToOneTask) {
+  constexpr int kRowCount = 200'000;
+  const std::uint64_t input_bytes = write_rows("trade id,status,symbol,side,quantity,price", kRowCount, [](int row) {
+    return row + 1 < kRowCount ? "T1,,ACME,buy,1,1" : "T1,Trade Correct,ACME,buy,7,1";
+  });
+  for (const auto& [options, error] : {std::pair{"--output refused", "line 3:"},
+                                       {"--output kept --duplicates keep", "line 200001:"},
+                                       {"--output skipped --duplicates skip", ""}}) {
+    const Usage usage = measure_command(fmt::format("replay -n 1 --trades trades.csv {}", options), error);
+    EXPECT_LE(usage.written_bytes, input_bytes) << options;
+  }
 }
 
 // The guide to a night says to provide 250 bytes for each trade.
-TEST_F(KnownIssueResourceUse, ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace) {
+TEST_F(ResourceUse, ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   constexpr int kRowCount = 20'000;
   constexpr int kChainCount = 40;
-  write_rows("exec id,exec ref id,status,symbol,side,quantity,price", kRowCount, [](int row) {
-    const std::string amendment = row < kChainCount ? ",Trade" : fmt::format("T{},Trade Correct", row - kChainCount);
-    return fmt::format("T{},{},ACME,buy,{},187.25", row, amendment, row % 997 + 1);
+  std::mt19937_64 random(kRowCount);
+  std::vector<std::string> keys(kRowCount);  // As long and as random as UUIDs.
+  for (std::string& key : keys) key = fmt::format("{:016x}----{:016x}", random(), random());
+  write_rows("exec id,exec ref id,status,symbol,side,quantity,price", kRowCount, [&](int row) {
+    const std::string amendment = row < kChainCount ? ",Trade" : keys[row - kChainCount] + ",Trade Correct";
+    return fmt::format("{},{},ACME,buy,{},187.25", keys[row], amendment, row % 997 + 1);
   });
   set_fault({0}, {"block", "write", "/output/events/"});
   start_command(0, "replay -n 1 --trades trades.csv --output output");
   ASSERT_TRUE(wait_for_fault());
   const std::uint64_t row_bytes = sum_file_sizes(get_path(0, "output/events.tmp")) / kRowCount;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_bytes, 250), "row_bytes");
+  EXPECT_LE(row_bytes, 250 / 2);  // Several hosts keep two copies.
 }
 
 TEST_F(ResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
