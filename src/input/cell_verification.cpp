@@ -8,6 +8,7 @@ namespace rankscan::input {
 namespace {
 
 constexpr std::size_t kWindowBytes = std::size_t{8} << 20U;
+constexpr std::uint64_t kMaxPageBytes = std::uint64_t{2} << 20U;  // The page cache writes a huge page as a whole.
 
 // Returns nothing if the file ends before, or if the device cannot read the fragment.
 Bytes read_fragment(storage::DeviceReader& reader, const IndexEntry& entry) {
@@ -25,13 +26,16 @@ Bytes read_fragment(storage::DeviceReader& reader, const IndexEntry& entry) {
 
 }  // namespace
 
-DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std::string& stem) {
-  const std::optional<std::vector<std::byte>> index = directory.read_file(stem + std::string(kIndexFileSuffix));
+DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std::string& stem, Bytes index,
+                                  std::uint64_t& verified_offset) {
+  const std::uint64_t skipped_bytes = verified_offset - verified_offset % kMaxPageBytes;
   DamagedPieces damaged;
-  if (!index) return damaged;
   storage::DeviceBuffer buffer;
   storage::DeviceReader reader(directory, stem + std::string(kCellFileSuffix), buffer);
-  decode_index(*index, [&](const IndexEntry& entry) {
+  decode_index(index, [&](const IndexEntry& entry) {
+    const std::uint64_t end_offset = entry.offset + entry.header.count_encoded_bytes();
+    if (end_offset <= skipped_bytes) return true;
+    verified_offset = std::max(verified_offset, end_offset);
     const FragmentView fragment{entry.header, read_fragment(reader, entry)};
     const PartitionRange partitions = entry.header.range.partitions;
     for (std::uint64_t partition = partitions.begin; partition < partitions.end; ++partition) {
@@ -41,6 +45,12 @@ DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std
     return true;
   });
   return damaged;
+}
+
+DamagedPieces find_damaged_pieces(const storage::Directory& directory, const std::string& stem) {
+  const std::optional<std::vector<std::byte>> index = directory.read_file(stem + std::string(kIndexFileSuffix));
+  std::uint64_t verified_offset = 0;
+  return index ? find_damaged_pieces(directory, stem, *index, verified_offset) : DamagedPieces();
 }
 
 bool mark_file_as_damaged(const storage::Directory& directory, const std::string& stem) try {

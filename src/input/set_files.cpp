@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "system/clock.hpp"
@@ -53,23 +54,24 @@ bool SetFiles::verify_files(const storage::Directory& directory,
                             const std::function<bool(const std::string& stem)>& is_selected) {
   std::unique_lock lock(mutex_);
   const FileSelection selection = selection_;
-  std::map<std::string, std::uint64_t> verified_bytes = verified_index_bytes_;
+  std::map<std::string, VerifiedBytes> verified_bytes = verified_bytes_;
   lock.unlock();
   bool is_intact = true;
   for (const std::string& stem : list_stems(directory.list_files(), selection)) {
     const std::string index_name = stem + std::string(kIndexFileSuffix);
     const auto index = is_selected(stem) ? directory.read_file(index_name) : std::nullopt;
-    if (!index || std::exchange(verified_bytes[stem], index->size()) == index->size()) continue;
+    if (!index || std::exchange(verified_bytes[stem].index_bytes, index->size()) == index->size()) continue;
     directory.flush_file(index_name);
     // The next inspection misses what the device has lost of the index.
-    is_intact = is_intact && directory.read_file(index_name) == index;
-    if (find_damaged_pieces(directory, stem).empty()) continue;
+    const std::vector<std::byte> stored_index = directory.read_file(index_name).value_or(std::vector<std::byte>());
+    is_intact = is_intact && std::ranges::mismatch(*index, stored_index).in1 == index->end();
+    if (find_damaged_pieces(directory, stem, stored_index, verified_bytes[stem].cell_bytes).empty()) continue;
     warn_of_fault(directory.get_path(stem + std::string(kCellFileSuffix)) + " is damaged");
     mark_file_as_damaged(directory, stem);
     is_intact = false;
   }
   lock.lock();
-  verified_index_bytes_ = std::move(verified_bytes);
+  verified_bytes_ = std::move(verified_bytes);
   return is_intact;
 }
 

@@ -29,8 +29,8 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   // It verifies the files that are marked as damaged.
   std::shared_ptr<const FragmentCatalog> reload_catalog(const storage::Directory& directory);
 
-  // Reads the cell files that `is_selected` accepts from the device, unless an earlier call has read all of a file, and
-  // marks the damaged ones. Returns false if there are any.
+  // Reads what earlier calls have not read of the cell files that `is_selected` accepts from the device, and marks the
+  // damaged ones. Returns false if there are any. The store may append to them meanwhile.
   bool verify_files(const storage::Directory& directory,
                     const std::function<bool(const std::string& stem)>& is_selected);
   void set_damage_handler(DamageHandler handler);
@@ -47,6 +47,11 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   void warn_of_fault(const std::string& fault);
 
  private:
+  struct VerifiedBytes {
+    std::uint64_t index_bytes = 0;
+    std::uint64_t cell_bytes = 0;
+  };
+
   std::shared_ptr<const FragmentCatalog> load_catalog(std::span<const storage::Directory> directories,
                                                       bool verifies_marked_files = false);
 
@@ -58,7 +63,7 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   std::shared_ptr<FragmentStore> store_;
   DamageHandler damage_handler_;
   std::set<std::string> reported_stems_;
-  std::map<std::string, std::uint64_t> verified_index_bytes_;  // By stem.
+  std::map<std::string, VerifiedBytes> verified_bytes_;  // By stem.
   bool has_warned_ = false;
 };
 

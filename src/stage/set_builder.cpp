@@ -141,12 +141,20 @@ std::optional<Result> SetBuilder::poll_job(const input::LeaderContext& context, 
   return value;
 }
 
+template <typename Result>
+Result SetBuilder::wait_for_job(const input::LeaderContext& context, std::future<Result> result,
+                                const std::function<void()>& on_wait) {
+  for (;; context.group.throw_if_cancelled()) {
+    if (on_wait) on_wait();
+    if (std::optional<Result> value = poll_job(context, result)) return std::move(*value);
+  }
+}
+
 // Collective: each leader runs `job` on its directory.
 template <typename Job>
 auto SetBuilder::gather_job_results(const input::LeaderContext& context, Job job) {
-  using Result = std::invoke_result_t<Job&, const storage::Directory&>;
-  std::future<Result> result = state_.get_worker(context.layout->own_host.resources).submit_job(std::move(job));
-  return context.group.gather_reports<Result>([&] { return poll_job(context, result); });
+  input::DirectoryWorker& worker = state_.get_worker(context.layout->own_host.resources);
+  return context.group.gather_values(wait_for_job(context, worker.submit_job(std::move(job))));
 }
 
 void SetBuilder::examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
@@ -325,16 +333,31 @@ std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::Hos
   return std::make_shared<const input::SetRecord>(std::move(record));
 }
 
+bool SetBuilder::verify_own_cells(const input::LeaderContext& context) {
+  if (is_verified_ || is_shared_ || !log_->has_all_results()) return true;
+  const auto verify_files = [files = state_.get_files()](const storage::Directory& directory) {
+    return files->verify_files(directory, [](const std::string& /*stem*/) { return true; });
+  };
+  return wait_for_job(context, state_.get_worker(context.layout->own_host.resources).submit_job(verify_files),
+                      [&] { check_transfers(context); });
+}
+
+// The read-back follows the inspection, so it covers all that the report counts.
+input::CopyReport SetBuilder::inspect_copies(const input::LeaderContext& context) {
+  const auto run_inspection = [&] {
+    return wait_for_job(context, state_.start_inspection(context.layout->own_host.resources, record_));
+  };
+  input::CopyReport report = run_inspection();
+  if (!verify_own_cells(context)) report = run_inspection();
+  report.server = server_;
+  return report;
+}
+
 void SetBuilder::locate_copies(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
   record_ = make_record(layout);
-  std::future<input::CopyReport> result = state_.start_inspection(layout.own_host.resources, record_);
   std::vector<input::HostCopies> copies;
-  for (const input::CopyReport& report : context.group.gather_reports<input::CopyReport>([&] {
-         std::optional<input::CopyReport> own = poll_job(context, result);
-         if (own) own->server = server_;
-         return own;
-       })) {
+  for (const input::CopyReport& report : context.group.gather_values(inspect_copies(context))) {
     copies.push_back(report.get_copies());
   }
   missing_ = input::plan_copies(layout, copies, definition_.partition_count,
@@ -358,6 +381,9 @@ void SetBuilder::run_missing_tasks(const input::LeaderContext& context) {
     sender_.value().poll_queues(is_idle);
   });
   chunk_builders_.clear();
+  // Most cells are read back while the last fragments travel. The inspection then finds any mark of damage.
+  sender_.value().poll_queues(true);
+  verify_own_cells(context);
   // The inspection flushes each store, but on a shared file system another host's inspection may precede that.
   std::future<bool> flush;
   const auto poll_sender = [&]() -> std::optional<bool> {
@@ -417,12 +443,11 @@ void SetBuilder::fetch_missing_pieces(const input::LeaderContext& context) {
 }
 
 // The hosts of a shared directory divide its files.
-bool SetBuilder::verify_cells(const input::LeaderContext& context) {
-  if (is_verified_) return true;
+bool SetBuilder::verify_shared_cells(const input::LeaderContext& context) {
+  if (is_verified_ || !is_shared_) return true;
   const input::HostLayout& layout = *context.layout;
-  const auto is_selected = [host_count = is_shared_ ? layout.leaders.size() : 1,
-                            index = layout.own_index](const std::string& stem) {
-    return storage::hash_text(stem) % host_count == index % host_count;
+  const auto is_selected = [host_count = layout.leaders.size(), index = layout.own_index](const std::string& stem) {
+    return storage::hash_text(stem) % host_count == index;
   };
   const auto verify_files = [files = state_.get_files(), is_selected](const storage::Directory& directory) {
     return HostFlag{files->verify_files(directory, is_selected)};
@@ -495,7 +520,7 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
       locate_copies(context);
     }
     if (has_all_copies()) {
-      if (verify_cells(context)) break;
+      if (verify_shared_cells(context)) break;
       locate_copies(context);
       if (has_all_copies()) break;
     }

@@ -37,6 +37,9 @@ class SetBuilder {
 
   template <typename Result>
   std::optional<Result> poll_job(const input::LeaderContext& context, std::future<Result>& result);
+  template <typename Result>
+  Result wait_for_job(const input::LeaderContext& context, std::future<Result> result,
+                      const std::function<void()>& on_wait = {});
   template <typename Job>
   auto gather_job_results(const input::LeaderContext& context, Job job);
   void run_disk_check(const input::LeaderContext& context, const std::function<void()>& check);
@@ -50,6 +53,10 @@ class SetBuilder {
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
   void open_store(const input::HostLayout& layout);
+  // Reads the new cells of this host's own directory back from the device, once all tasks have finished. Does nothing
+  // if the directory is shared. Returns false if there are damaged ones.
+  bool verify_own_cells(const input::LeaderContext& context);
+  input::CopyReport inspect_copies(const input::LeaderContext& context);
   void locate_copies(const input::LeaderContext& context);
   void run_missing_tasks(const input::LeaderContext& context);
   [[nodiscard]] bool has_all_copies() const;
@@ -57,8 +64,8 @@ class SetBuilder {
   [[nodiscard]] auto make_fetch_job(const input::HostLayout& layout, std::vector<input::ChunkDescriptor> chunks) const;
   void start_fetch_of_finished_tasks(const input::HostLayout& layout);
   void fetch_missing_pieces(const input::LeaderContext& context);
-  // Reads the cells back from the devices. Returns false if any host has damaged ones.
-  bool verify_cells(const input::LeaderContext& context);
+  // Reads the cells of a shared directory back from the device. Returns false if any host has found damaged ones.
+  bool verify_shared_cells(const input::LeaderContext& context);
   void wait_for_machines(const input::LeaderContext& context);
   void commit_set(const input::LeaderContext& context);
 
