@@ -29,6 +29,10 @@ ReplayRules::ReplayRules(const InputConfig& input, const Surcharge& surcharge)
 StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options,
                                       InputFailureHandler& input_handler, std::optional<StateSamples>& samples) {
   get_source().select_rank(options.step_count, communicator.size(), communicator.rank());
+  options.on_start = [&, on_start = std::move(options.on_start)](std::uint64_t first_step) {
+    if (on_start) on_start(first_step);
+    if (samples && samples->get_boundaries() != nullptr) samples->get_boundaries()->find_own_boundary(communicator);
+  };
   const auto run_with = [&](const auto& get_parameters) {
     return get_source().get_book_count() <= kMaxDenseBookCount
                ? run_loop_on<std::span<AffineMap>>(communicator, options, input_handler, samples, get_parameters)
@@ -61,19 +65,19 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
     if (has_cells) get_source().select_cell(context.input, range);
     return range;
   };
-  const auto get_position = [&](const StepContext& context) {
-    return context.step * partition.rank_count + context.partition;
+  const auto needs_state = [&](const StepContext& context) {
+    return samples && samples->needs_state(context.step, context.partition);
   };
   auto fold = [&](const StepContext& context, const Parameters& parameters, Maps maps) {
     // With a SparseView, `apply` can read only the books that `fold` has touched.
-    if (samples && samples->is_sampled(get_position(context))) std::ignore = copy_state({}, maps);
+    if (std::is_same_v<Maps, SparseView<AffineMap>> && needs_state(context)) std::ignore = copy_state({}, maps);
     input_handler.run_guarded(context.step, [&] {
       kernel_.fold_events(select_events(context), get_fee_rates(list_books(parameters)), maps);
     });
   };
   auto apply = [&](const StepContext& context, const Parameters& parameters, Maps state, StepOutput& output) {
-    if (samples && samples->is_sampled(get_position(context))) {
-      samples->add_sample(get_position(context), copy_state(list_books(parameters), state));
+    if (needs_state(context)) {
+      samples->add_state(context.step, context.partition, copy_state(list_books(parameters), state));
     }
     input_handler.run_guarded(context.step, [&] {
       const EventRange range = select_events(context);
@@ -93,6 +97,7 @@ template <typename Maps>
   const std::size_t book_count = get_source().get_book_count();
   SequentialState copy{{.record_count = static_cast<std::uint64_t>(state[kRecordCounter].counter)},
                        std::vector<bool>(book_count)};
+  copy.snapshot.books.reserve(book_count);
   for (std::size_t book = 0; book < book_count; ++book) copy.snapshot.books.push_back(state[book].translation);
   for (const std::uint32_t book : surcharged_books) copy.is_surcharged[book] = true;
   return copy;

@@ -52,14 +52,16 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Fee
 
 }  // namespace
 
+std::uint64_t find_first_event(const Partition& partition, std::uint64_t position) noexcept {
+  const std::uint64_t step = position / partition.rank_count;
+  return step == partition.step_count ? partition.event_count
+                                      : partition.get_range(step, position % partition.rank_count).begin;
+}
+
 [[gnu::flatten]] void replay_positions(EventSource& source, FeeRate fee_rate, const Surcharge& surcharge,
                                        const Partition& partition, EventRange positions, SequentialState& state,
                                        const std::stop_token& stop_token) {
   const std::uint64_t step_size = partition.rank_count;
-  const auto find_event = [&](std::uint64_t position) {
-    const std::uint64_t step = position / step_size;
-    return step == partition.step_count ? partition.event_count : partition.get_range(step, position % step_size).begin;
-  };
   const FeeRate surcharged_rate{fee_rate.numerator + surcharge.rate.numerator};
   const auto apply_event = [&](std::uint64_t index, const Event& event) {
     replay_event(index, event, state.is_surcharged[event.book] ? surcharged_rate : fee_rate, fee_rate, state.snapshot);
@@ -72,8 +74,8 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Fee
       const Int128 position = state.snapshot.books[book][kPosition];
       state.is_surcharged[book] = position < -surcharge.position_limit || surcharge.position_limit < position;
     }
-    for (std::uint64_t index = find_event(begin), end_index = find_event(end); index < end_index;
-         index += kStopCheckEventCount) {
+    for (std::uint64_t index = find_first_event(partition, begin), end_index = find_first_event(partition, end);
+         index < end_index; index += kStopCheckEventCount) {
       if (stop_token.stop_requested()) return;
       source.visit_events({index, std::min(end_index, index + kStopCheckEventCount)}, apply_event);
     }
@@ -83,6 +85,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Fee
 Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge, std::uint64_t step_count) {
   EventSource source(config);
   source.select_rank(step_count, 1, 0);
+  source.get_reader().select_events({0, source.get_event_count()}, kAllPartitions);
   SequentialState state{.snapshot = {.books = source.get_opening_books()}};
   replay_positions(source, config.fee_rate, surcharge, {source.get_event_count(), step_count}, {0, step_count}, state);
   return std::move(state.snapshot);

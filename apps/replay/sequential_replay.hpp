@@ -16,8 +16,11 @@ struct SequentialState {
   std::vector<bool> is_surcharged;  // By book, in the current step.
 };
 
-// Applies the events of the positions [begin, end) to `state`. A position is a step times partition.rank_count, plus a
-// partition. It returns early once `stop_token` requests that. Throws std::overflow_error.
+// The first event of a position, which is a step times partition.rank_count, plus a partition.
+[[nodiscard]] std::uint64_t find_first_event(const Partition& partition, std::uint64_t position) noexcept;
+
+// Applies the events of the positions [begin, end) to `state`. It returns early once `stop_token` requests that. Throws
+// std::overflow_error.
 void replay_positions(EventSource& source, FeeRate fee_rate, const Surcharge& surcharge, const Partition& partition,
                       EventRange positions, SequentialState& state, const std::stop_token& stop_token = {});
 

@@ -1,15 +1,14 @@
 #include "replay/state_samples.hpp"
 
 #include <algorithm>
-#include <cstring>
+#include <utility>
 
 #include "rankscan/builtin_operators.hpp"
+#include "replay/state_words.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kWordBits = 64;
-constexpr std::size_t kBookWordCount = sizeof(AffineState) / sizeof(std::uint64_t);
 // Every rank holds all samples. They fit kMaxWordCount, unless that leaves fewer than kMinSampleCount.
 constexpr std::uint64_t kMaxWordCount = 256 << 10;
 constexpr std::uint64_t kMinSampleCount = 8;
@@ -18,23 +17,26 @@ constexpr std::uint64_t kMinRangeEventCount = 4096;
 
 }  // namespace
 
-StateSamples::StateSamples(const Partition& partition, std::size_t book_count)
-    : book_count_(book_count),
-      sample_word_count_(1 + book_count * kBookWordCount + (book_count + kWordBits - 1) / kWordBits),
+StateSamples::StateSamples(const Partition& partition, std::size_t book_count,
+                           std::shared_ptr<BoundaryStates> boundaries)
+    : boundaries_(std::move(boundaries)),
+      partition_(partition),
+      book_count_(book_count),
+      sample_word_count_(count_state_words(book_count)),
       sample_count_(
           std::min({std::clamp(kMaxWordCount / sample_word_count_, kMinSampleCount, kMaxSampleCount),
                     partition.event_count / kMinRangeEventCount + 1, partition.step_count * partition.rank_count})),
       stride_(partition.step_count * partition.rank_count / sample_count_) {}
 
-void StateSamples::add_sample(std::uint64_t position, const SequentialState& state) {
-  std::vector<std::uint64_t>& words = samples_[position];
-  words.assign(sample_word_count_, 0);
-  words[0] = state.snapshot.record_count + 1;
-  std::memcpy(&words[1], state.snapshot.books.data(), book_count_ * sizeof(AffineState));
-  for (std::size_t book = 0; book < book_count_; ++book) {
-    words[1 + book_count_ * kBookWordCount + book / kWordBits] |= (state.is_surcharged[book] ? 1ULL : 0ULL)
-                                                                  << book % kWordBits;
+void StateSamples::add_state(std::uint64_t step, std::uint64_t partition, const SequentialState& state) {
+  if (boundaries_ && boundaries_->is_own_boundary(partition)) boundaries_->add_state(partition, step, state);
+  if (const std::uint64_t position = step * partition_.rank_count + partition; is_sampled(position)) {
+    add_sample(position, state);
   }
+}
+
+void StateSamples::add_sample(std::uint64_t position, const SequentialState& state) {
+  samples_[position] = encode_state(state);
 }
 
 // An absent sample is all zeros, and the copies of a present one are equal, so the maximum selects it.
@@ -59,15 +61,7 @@ std::vector<std::uint64_t> StateSamples::list_positions() const {
 }
 
 SequentialState StateSamples::get_sample(std::uint64_t position) const {
-  const std::vector<std::uint64_t>& words = samples_.at(position);
-  SequentialState state{{.record_count = words[0] - 1, .books = std::vector<AffineState>(book_count_)},
-                        std::vector<bool>(book_count_)};
-  std::memcpy(state.snapshot.books.data(), &words[1], book_count_ * sizeof(AffineState));
-  for (std::size_t book = 0; book < book_count_; ++book) {
-    state.is_surcharged[book] =
-        (words[1 + book_count_ * kBookWordCount + book / kWordBits] >> book % kWordBits & 1U) != 0;
-  }
-  return state;
+  return decode_state(samples_.at(position), book_count_);
 }
 
 }  // namespace rankscan::replay

@@ -5,10 +5,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "rankscan/communicator.hpp"
+#include "replay/boundary_states.hpp"
 #include "replay/input/partition.hpp"
 #include "replay/sequential_replay.hpp"
 
@@ -18,7 +20,17 @@ namespace rankscan::replay {
 // scattered over the partitions, so that a restarted rank loses few consecutive samples.
 class StateSamples {
  public:
-  StateSamples(const Partition& partition, std::size_t book_count);
+  StateSamples(const Partition& partition, std::size_t book_count, std::shared_ptr<BoundaryStates> boundaries = {});
+
+  [[nodiscard]] const Partition& get_partition() const noexcept { return partition_; }
+  // Null unless the input is an event set. The samples then serve only if too many of these states are missing.
+  [[nodiscard]] BoundaryStates* get_boundaries() const noexcept { return boundaries_.get(); }
+  // Whether this rank passes the state with which `partition` begins `step` to add_state.
+  [[nodiscard]] bool needs_state(std::uint64_t step, std::uint64_t partition) const noexcept {
+    return (boundaries_ && boundaries_->is_own_boundary(partition)) ||
+           is_sampled(step * partition_.rank_count + partition);
+  }
+  void add_state(std::uint64_t step, std::uint64_t partition, const SequentialState& state);
 
   [[nodiscard]] bool is_sampled(std::uint64_t position) const noexcept {
     const std::uint64_t index = position / stride_;
@@ -38,12 +50,13 @@ class StateSamples {
     return index * stride_ + (index * 0x9e3779b97f4a7c15 >> 16U) % stride_;
   }
 
+  std::shared_ptr<BoundaryStates> boundaries_;
+  Partition partition_;
   std::size_t book_count_;
   std::size_t sample_word_count_;
   std::uint64_t sample_count_;
   std::uint64_t stride_;
-  // By position: the record count plus 1, the books, and a bit for each surcharged one.
-  std::map<std::uint64_t, std::vector<std::uint64_t>> samples_;
+  std::map<std::uint64_t, std::vector<std::uint64_t>> samples_;  // By position, as encode_state returns them.
 };
 
 }  // namespace rankscan::replay

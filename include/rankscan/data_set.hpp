@@ -70,12 +70,22 @@ class DataSetWriter {
   ~DataSetWriter() = default;
 };
 
+// The cells of the partitions [first_partition, end_partition) in the steps before end_step.
+struct CellRange {
+  std::uint64_t first_partition = 0;
+  std::uint64_t end_partition = 0;
+  std::uint64_t end_step = 0;
+};
+
 struct DataSetReaderOptions {
   // The partitions that the reader visits in each step. It sizes the buffers, and restricts nothing.
   std::uint64_t partition_count = 1;
   std::stop_token stop_token{};  // Ends the wait of read() with Error(kInterrupted). In a task, pass the task's.
   // All ranks read their own partitions at one pace, as in a step loop. One rank of each host then reads ahead for all.
   bool is_lockstep = false;
+  // read() will get all of these from its first step on, step by step. It then loads adjacent partitions together, each
+  // byte once, and nothing beyond the range. It can fail for a cell of the range that has not been requested yet.
+  CellRange scanned_cells{};
 };
 
 // Reads cells from the nearest intact copy, and returns only bytes whose checksum it has verified. It is fastest if

@@ -1,4 +1,4 @@
-// Reads one partition's cells for a block of consecutive steps, from this host's files or from other hosts.
+// Reads the cells of a block of consecutive steps, from this host's files or from other hosts.
 #pragma once
 
 #include <atomic>
@@ -36,17 +36,33 @@ class BlockPlan {
   }
   // The indices of the chunks that overlap it, ascending.
   [[nodiscard]] std::span<const std::uint32_t> get_chunks(std::size_t block) const noexcept { return chunks_[block]; }
+  [[nodiscard]] std::uint64_t get_mean_cell_bytes() const noexcept { return mean_cell_bytes_; }
 
  private:
+  std::uint64_t mean_cell_bytes_ = 0;
   std::vector<std::uint64_t> end_steps_;
   std::vector<std::vector<std::uint32_t>> chunks_;
+};
+
+struct LoadedPieces {
+  struct Slot {
+    std::uint64_t chunk_id = 0;
+    std::uint64_t partition = 0;
+    std::size_t offset = 0;
+    std::size_t byte_count = 0;
+    bool is_filled = false;
+  };
+
+  std::vector<Slot> slots;
+  std::vector<std::byte> bytes;
 };
 
 // Buffers that one thread reuses.
 struct LoadBuffers {
   std::shared_ptr<storage::IoWatchdog> watchdog;
   PieceReadState read_state{};
-  std::vector<std::byte> pieces{};
+  LoadedPieces pieces{};
+  LoadedPieces previous_pieces{};  // Only load_partitions uses them.
 };
 
 // Thread-safe. It does not keep the set open.
@@ -54,7 +70,7 @@ class BlockLoader {
  public:
   BlockLoader(const DataSetState& set, std::uint64_t block_bytes);
 
-  [[nodiscard]] const BlockPlan& get_plan() const noexcept { return plan_; }
+  [[nodiscard]] const BlockPlan& get_plan() const noexcept { return *plan_; }
   [[nodiscard]] LoadBuffers create_buffers() const { return {remote_->get_client().create_read_watchdog(io_timeout_)}; }
   // Returns nullopt unless this host has all pieces.
   [[nodiscard]] std::optional<CellBlock> load_locally(std::uint64_t partition, std::size_t block,
@@ -64,10 +80,18 @@ class BlockLoader {
   [[nodiscard]] std::optional<CellBlock> load_from_any_host(std::uint64_t partition, std::size_t block,
                                                             const std::atomic<bool>& is_needed,
                                                             const std::stop_token& stop_token) const;
+  // Sets `blocks` to the cells of each of `partitions` in `steps`, which are within one block. It does not read a piece
+  // again that the previous call with `buffers` has read. It waits and throws as load_from_any_host does, and returns
+  // false after a stop request.
+  [[nodiscard]] bool load_partitions(PartitionRange partitions, StepRange steps, LoadBuffers& buffers,
+                                     const std::stop_token& stop_token, std::vector<CellBlock>& blocks) const;
 
  private:
   class Pieces;
 
+  // Returns false if it gives up.
+  [[nodiscard]] bool read_from_any_host(Pieces& pieces, LoadBuffers& buffers, const std::atomic<bool>& is_needed,
+                                        const std::stop_token& stop_token) const;
   [[nodiscard]] std::string describe_missing_partition(std::uint64_t partition, const std::string& local_fault,
                                                        const PieceFetch* fetch, bool is_final) const;
 
@@ -77,7 +101,7 @@ class BlockLoader {
   std::string path_;
   std::chrono::nanoseconds io_timeout_;
   bool is_recomputable_;
-  BlockPlan plan_;
+  std::shared_ptr<const BlockPlan> plan_;
 };
 
 }  // namespace rankscan::input

@@ -26,6 +26,8 @@ std::uint64_t count_block_bytes(const CellBlock& block) {
   return kSlotBytes + block.bytes.size() + std::span(block.cells).size_bytes();
 }
 
+[[noreturn]] void throw_stopped() { throw Error(StatusCode::kInterrupted, "a read of a data set was stopped"); }
+
 }  // namespace
 
 CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetReaderOptions& options)
@@ -36,6 +38,9 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
       buffers_(loader_->create_buffers()) {
   if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan(), HostReadAhead::Scope::kRunning);
+  CellRange cells = options.scanned_cells;
+  cells.end_partition = std::min(cells.end_partition, set_->get_record()->definition.partition_count);
+  if (cells.first_partition < cells.end_partition) scanner_.emplace(*set_, cells, user_stop_token_);
 }
 
 CellReader::~CellReader() { stop_source_.request_stop(); }
@@ -48,6 +53,8 @@ CellReader::~CellReader() { stop_source_.request_stop(); }
                 fmt::format("cannot read step {} of partition {}: the data set has {} steps and {} partitions", step,
                             partition, definition.step_count, definition.partition_count));
   }
+  if (scanner_ && timeout == kNoTimeout && scanner_->has_cell(step, partition))
+    return scan_cell(*scanner_, step, partition);
   if (step < latest_steps_.begin || step >= latest_steps_.end) {
     latest_block_ = loader_->get_plan().find_block(step);
     latest_steps_ = loader_->get_plan().get_steps(latest_block_);
@@ -63,6 +70,20 @@ std::string CellReader::describe_unreachable_cell() const {
   return set_->get_remote()->get_client().describe_blocked_transfer();
 }
 
+void CellReader::throw_if_removed() const {
+  if (set_->is_removed()) {
+    throw Error(StatusCode::kInvalidArgument,
+                fmt::format("the data set in {} was removed", set_->get_files()->get_path()));
+  }
+}
+
+Bytes CellReader::scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const {
+  if (const std::optional<Bytes> cell = scanner.find_cell(step, partition)) return *cell;
+  throw_if_removed();
+  if (!scanner.load_window(step, partition)) throw_stopped();
+  return scanner.find_cell(step, partition).value();
+}
+
 CellReader::Slot& CellReader::add_slot(std::uint64_t key) {
   const auto [entry, is_new] = slots_.try_emplace(key);
   if (is_new) keys_.push_back(key);
@@ -70,10 +91,7 @@ CellReader::Slot& CellReader::add_slot(std::uint64_t key) {
 }
 
 const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t block, std::chrono::nanoseconds timeout) {
-  if (set_->is_removed()) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("the data set in {} was removed", set_->get_files()->get_path()));
-  }
+  throw_if_removed();
   const auto deadline =
       timeout == kNoTimeout ? std::chrono::steady_clock::time_point::max() : std::chrono::steady_clock::now() + timeout;
   if (host_read_ahead_) host_read_ahead_->advance_to(block);
@@ -118,7 +136,7 @@ void CellReader::start_load(Slot& slot, std::uint64_t partition, std::size_t blo
 bool CellReader::wait_for_load(Slot& slot, std::chrono::steady_clock::time_point deadline) {
   while (slot.result.wait_until(std::min(deadline, std::chrono::steady_clock::now() + kStopPollInterval)) !=
          std::future_status::ready) {
-    if (user_stop_token_.stop_requested()) throw Error(StatusCode::kInterrupted, "a read of a data set was stopped");
+    if (user_stop_token_.stop_requested()) throw_stopped();
     if (std::chrono::steady_clock::now() >= deadline) return false;
   }
   try {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "input/block_loader.hpp"
+#include "input/cell_scanner.hpp"
 #include "input/host_read_ahead.hpp"
 
 namespace rankscan::input {
@@ -36,6 +37,8 @@ class CellReader {
   [[nodiscard]] static std::uint64_t make_key(std::uint64_t partition, std::size_t block) noexcept {
     return block * kMaxDataSetPartitionCount + partition;
   }
+  void throw_if_removed() const;
+  Bytes scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const;
   Slot& add_slot(std::uint64_t key);
   const CellBlock* load_block(std::uint64_t partition, std::size_t block, std::chrono::nanoseconds timeout);
   void start_load(Slot& slot, std::uint64_t partition, std::size_t block, bool is_needed);
@@ -49,6 +52,7 @@ class CellReader {
   std::shared_ptr<const BlockLoader> loader_;
   LoadBuffers buffers_;
   std::optional<HostReadAhead> host_read_ahead_;
+  std::optional<CellScanner> scanner_;
   std::unordered_map<std::uint64_t, Slot> slots_;
   std::deque<std::uint64_t> keys_;  // Of all slots, the oldest first.
   std::uint64_t cached_bytes_ = 0;

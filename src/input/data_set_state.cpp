@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "input/block_loader.hpp"
 #include "input/cell_verification.hpp"
 #include "input/host_network.hpp"
 #include "input/set_directory.hpp"
@@ -92,6 +93,13 @@ bool DataSetState::is_local(std::uint64_t partition) const {
     local_catalog_ = catalog;
   }
   return partition < record_->definition.partition_count && local_partitions_.contains({partition, partition + 1});
+}
+
+std::shared_ptr<const BlockPlan> DataSetState::get_block_plan(std::uint64_t block_bytes) const {
+  const std::scoped_lock lock(plan_mutex_);
+  std::shared_ptr<const BlockPlan>& plan = block_plans_[block_bytes];
+  if (!plan) plan = std::make_shared<const BlockPlan>(*record_, block_bytes);
+  return plan;
 }
 
 std::future<CopyReport> DataSetState::start_inspection(const detail::HostResources& resources,

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,7 @@
 
 namespace rankscan::input {
 
+class BlockPlan;
 class CopyServer;
 
 struct SetOptions {
@@ -81,6 +83,8 @@ class DataSetState {
   [[nodiscard]] const RunIdentity& get_identity() const noexcept { return identity_; }
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
   [[nodiscard]] bool is_local(std::uint64_t partition) const;
+  // A plan sorts all chunks, so the readers share it.
+  [[nodiscard]] std::shared_ptr<const BlockPlan> get_block_plan(std::uint64_t block_bytes) const;
 
   // On a leader: reads the directory again, after all earlier jobs. Without `record` no partition is complete.
   [[nodiscard]] std::future<CopyReport> start_inspection(const detail::HostResources& resources,
@@ -117,6 +121,8 @@ class DataSetState {
   mutable std::mutex mutex_;  // Guards the next two.
   mutable std::weak_ptr<const FragmentCatalog> local_catalog_;
   mutable PartitionSet local_partitions_;
+  mutable std::mutex plan_mutex_;
+  mutable std::map<std::uint64_t, std::shared_ptr<const BlockPlan>> block_plans_;  // By block_bytes.
 };
 
 }  // namespace rankscan::input

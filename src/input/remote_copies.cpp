@@ -68,7 +68,7 @@ std::vector<std::size_t> PieceFetch::order_hosts(const PartitionSet& partitions,
     }
     candidates.emplace_back(remote_.get_client().is_suspected(copies.server), !is_listed,
                             !have_common_partition(partitions, copies.complete),
-                            compute_piece_checksum(host, partitions.get_hull().begin, 0), host);
+                            compute_piece_checksum(host, partitions.get_hull().begin, seed_), host);
   }
   std::ranges::sort(candidates);
   std::vector<std::size_t> hosts;

@@ -39,8 +39,9 @@ class PieceFetch {
  public:
   using FragmentVisitor = std::function<void(const FragmentView& fragment)>;
 
-  PieceFetch(const RemoteCopies& remote, std::shared_ptr<const SetPlacement> placement)
-      : remote_(remote), placement_(std::move(placement)) {}
+  // Fetches of the same partitions with different values of `seed` ask equal hosts in different orders.
+  PieceFetch(const RemoteCopies& remote, std::shared_ptr<const SetPlacement> placement, std::uint64_t seed = 0)
+      : remote_(remote), placement_(std::move(placement)), seed_(seed) {}
 
   [[nodiscard]] const std::shared_ptr<const SetPlacement>& get_placement() const noexcept { return placement_; }
   // Asks each host that has listed such partitions, and has not answered an earlier call. With `asks_all_hosts` it then
@@ -64,6 +65,7 @@ class PieceFetch {
 
   const RemoteCopies& remote_;
   std::shared_ptr<const SetPlacement> placement_;
+  std::uint64_t seed_;
   std::map<std::size_t, HostState> hosts_;
 };
 

@@ -24,10 +24,13 @@ class EventSetReader final : public EventReader {
     return partition_.step_count;
   }
   [[nodiscard]] EventAnnotations read_annotations(EventRange range) override;
+  void select_events(EventRange range, EventRange partitions) override;
 
  private:
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
   [[nodiscard]] const StoredMetadata* get_stored_metadata() const noexcept override { return metadata_.get(); }
+  void select_step(std::uint64_t event_index);
+  [[nodiscard]] std::uint64_t find_partition(std::uint64_t event_index) const noexcept;
   void load_cell(std::uint64_t event_index);
 
   std::shared_ptr<const IngestedInput> input_;
@@ -35,6 +38,9 @@ class EventSetReader final : public EventReader {
   mutable std::optional<EventSummary> summary_;  // Most ranks need only the totals.
   Partition partition_;
   std::stop_token stop_token_;
+  CellRange scanned_cells_;
+  std::uint64_t step_ = 0;
+  EventRange step_events_;  // Of step_.
   std::optional<DataSetReader> cells_;
   CellDecoder decoder_;
 };

@@ -29,6 +29,11 @@ std::span<const Event> EventReader::read_events(EventRange range) {
 }
 
 void EventReader::copy_events(EventRange range, const EventSink& sink) {
+  select_events(range, kAllPartitions);
+  copy_selected_events(range, sink);
+}
+
+void EventReader::copy_selected_events(EventRange range, const EventSink& sink) {
   while (range.begin < range.end) {
     const std::span<const Event> events = read_events(range);
     range.begin += events.size();
@@ -37,11 +42,12 @@ void EventReader::copy_events(EventRange range, const EventSink& sink) {
 }
 
 void EventReader::copy_batches(EventRange range, const BatchSink& sink, const EventFilter& filter) {
+  select_events(range, kAllPartitions);
   while (range.begin < range.end) {
     const EventRange part{range.begin, std::min(range.end, range.begin + kMaxBatchEventCount)};
     EventBatch batch{.first_index = part.begin};
     batch.events.reserve(part.end - part.begin);
-    copy_events(part, [&](std::span<const Event> events) {
+    copy_selected_events(part, [&](std::span<const Event> events) {
       batch.events.insert(batch.events.end(), events.begin(), events.end());
     });
     range.begin = part.end;

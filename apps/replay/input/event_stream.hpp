@@ -17,6 +17,7 @@
 namespace rankscan::replay {
 
 inline constexpr std::uint64_t kMaxBatchEventCount = 16'384;  // Of EventReader::copy_batches.
+inline constexpr EventRange kAllPartitions{0, UINT64_MAX};
 
 using EventSink = std::function<void(std::span<const Event>)>;
 
@@ -88,12 +89,15 @@ class EventReader {
 
   // Reads ahead of the events of `plan` from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
+  // A hint: the next reads are of all of `range`, in order. Of stored partitions, they are only of `partitions`.
+  virtual void select_events(EventRange /*range*/, EventRange /*partitions*/) {}
 
   void copy_events(EventRange range, const EventSink& sink);
   // Also passes their annotations. If `filter` is set, it omits the batches without an event that passes it.
   void copy_batches(EventRange range, const BatchSink& sink, const EventFilter& filter = {});
 
  private:
+  void copy_selected_events(EventRange range, const EventSink& sink);
   [[nodiscard]] virtual std::span<const Event> read_valid_range(EventRange range) = 0;
   [[nodiscard]] virtual const StoredMetadata* get_stored_metadata() const noexcept { return nullptr; }
 };

@@ -1,10 +1,14 @@
 #include "replay/worker/replay_monitor.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 #include <stdexcept>
+#include <system_error>
 
 #include "base/assert.hpp"
 #include "base/field_codec.hpp"
@@ -31,7 +35,12 @@ std::optional<ResultSummary> parse_result_summary(const std::string& text) {
   return decode_fields<ResultSummary>(bytes);
 }
 
-ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) { enter_stage("start"); }
+ReplayMonitor::ReplayMonitor()
+    : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes), state_file_(::memfd_create("replay-states", MFD_CLOEXEC)) {
+  if (!state_file_.is_open()) throw std::system_error(errno, std::generic_category(), "cannot create a file in memory");
+  fmt::format_to(progress_.state_file_path.data(), "/proc/{}/fd/{}", ::getpid(), state_file_.get());
+  enter_stage("start");
+}
 
 ReplayMonitor::ReplayMonitor(const std::string& path) : memory_(path) {}
 

@@ -16,6 +16,7 @@
 #include "common/worker_memory.hpp"
 #include "rankscan/step_program.hpp"
 #include "rankscan/tasks.hpp"
+#include "system/file_descriptor.hpp"
 
 namespace rankscan::replay {
 
@@ -105,6 +106,7 @@ struct ReplayProgress {
   std::atomic<bool> is_verification_required;  // A host that has had ranks in this job has --verify.
   std::atomic<Verification> verification;
   std::atomic<double> verify_seconds;
+  std::array<char, 64> state_file_path;
   std::atomic<bool> has_compared_copies;  // Of the trade files, with the versions that the job has converted.
   std::atomic<bool> has_closing_file;
   // Of the latest markers that this launcher's ranks may have written, as a ring.
@@ -129,6 +131,8 @@ class ReplayMonitor {
   explicit ReplayMonitor(const std::string& path);
 
   [[nodiscard]] std::string get_path() const { return memory_.get_path(); }
+  // Of the launcher's memory file for BoundaryStates.
+  [[nodiscard]] std::string get_state_file_path() const { return progress_.state_file_path.data(); }
   [[nodiscard]] const ReplayProgress& get_progress() const noexcept { return progress_; }
   [[nodiscard]] double get_elapsed_seconds() const noexcept;
 
@@ -188,6 +192,7 @@ class ReplayMonitor {
   [[nodiscard]] char* get_result_slot(std::uint32_t slot) const noexcept;
 
   apps::WorkerMemory memory_;
+  FileDescriptor state_file_;  // Only the launcher's monitor has it.
   ReplayProgress& progress_ = *reinterpret_cast<ReplayProgress*>(memory_.get_address());
   double launch_seconds_ = apps::get_monotonic_seconds() - apps::get_seconds_since_launch();  // On the monotonic clock.
 };

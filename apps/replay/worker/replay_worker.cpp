@@ -182,7 +182,7 @@ class ReplayWorker {
   void begin_sampling() {
     if (samples_) return;
     const EventSource& source = rules_->get_source();
-    samples_.emplace(source.make_partition(config_.step_count, config_.partition_count), source.get_book_count());
+    samples_.emplace(create_samples(communicator_, config_, source, monitor_.get_state_file_path()));
   }
 
   // The steps before a checkpoint do not run again. Without their states, one host would have to verify them all.

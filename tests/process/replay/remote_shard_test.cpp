@@ -316,9 +316,12 @@ TEST_F(RemoteShards, AStopRequestEndsTheWaitForACopy) {
 
 TEST_F(RemoteShards, DamagedCopiesGiveAVerifiedResultWithoutARecovery) {
   copy_all_shards(2, 6000);
-  for (const int host : {0, 1}) corrupt_file(get_cell_file(host), host == 1 ? 300'000 : 3'500'000);
+  // The file has two chunks of three pieces. Each host loses a piece of the partition that it runs.
+  const auto piece_bytes = static_cast<std::streamoff>(file_size(get_cell_file(0)) / 6);
+  for (const int host : {0, 1}) corrupt_file(get_cell_file(host), host * piece_bytes + piece_bytes / 2);
   start_hosts("--timeout 30s --verify");
-  EXPECT_THAT(expect_success(), HasSubstr("is damaged"));
+  const std::string log = expect_success();
+  for (const int host : {0, 1}) EXPECT_THAT(log, HasSubstr(get_cell_file(host).string() + " is damaged"));
   EXPECT_EQ(result_["recovery_count"], 0);
   EXPECT_EQ(result_["verified"], true);
 }

@@ -88,6 +88,24 @@ TEST_F(CellProperty, ACellIsItsAppendsInTaskOrder) {
   }
 }
 
+TEST_F(CellProperty, AScanReturnsTheSameCellsInAnyOrderAndBeyondItsRange) {
+  options_.is_durable = false;
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    generate_tasks(random);
+    const CellRange range{random() % 3, random() % 8, 1 + random() % (2 * options_.step_count)};
+    DataSetReader reader = write_set(std::to_string(seed)).make_reader({.scanned_cells = range});
+    std::vector<std::pair<std::pair<std::uint64_t, std::uint64_t>, Cell>> cells(cells_.begin(), cells_.end());
+    for (int pass = 0; pass < 2; ++pass) {
+      for (const auto& [key, cell] : cells) {
+        ASSERT_TRUE(std::ranges::equal(reader.read(key.first, key.second), cell)) << "seed " << seed;
+      }
+      std::ranges::shuffle(cells, random);
+      cells.resize(std::min<std::size_t>(cells.size(), 30));
+    }
+  }
+}
+
 TEST_F(CellProperty, RunsKeepTheirBytesAtTheLimitsOfTheirLengthAndOfTheirStepDistance) {
   options_.step_count = 2000;
   appends_.resize(1);

@@ -81,14 +81,14 @@ class RemoteRead : public testing::TestWithParam<Fault> {
     return *servers_.back();
   }
 
-  DataSetReader make_reader(const std::string& name = "absent") {
+  DataSetReader make_reader(const std::string& name = "absent", CellRange scanned_cells = {}) {
     auto state = std::make_shared<DataSetState>(SetOptions{{directory_.get_path() / name}, key_}, nullptr);
     state->set_record(set_.get_state()->get_record());
     HostLayout layout;
     for (std::size_t host = 0; host < copies_.size(); ++host)
       layout.leaders.push_back({.host_id = static_cast<int>(host)});
     state->get_remote()->set_placement(std::make_shared<HostLayout>(layout), copies_, 2);
-    return DataSet(state).make_reader();
+    return DataSet(state).make_reader({.scanned_cells = scanned_cells});
   }
 
   static void expect_cells(DataSetReader reader, std::uint64_t first_step = 0) {
@@ -109,6 +109,23 @@ TEST_F(RemoteRead, TransfersOnlyTheRemainingStepsOfItsPartitionOnce) {
   const TestServer& server = add_host("set", true);
   expect_cells(make_reader(), 21);
   EXPECT_LT(server.sent_bytes, 22 * kCellBytes);
+}
+
+TEST_F(RemoteRead, AScanTransfersItsRangeOnceInFewRequests) {
+  const TestServer& server = add_host("set", true);
+  DataSetReader reader = make_reader("absent", {0, 2, 33});
+  for (std::uint64_t cell = 6; cell < 66; ++cell) {
+    ASSERT_TRUE(std::ranges::equal(reader.read(cell / 2, cell % 2), std::vector(kCellBytes, std::byte(cell / 2))));
+  }
+  EXPECT_LT(server.sent_bytes, 61 * kCellBytes);
+  EXPECT_LE(server.request_count, 5);
+}
+
+TEST_P(RemoteRead, AScanSwitchesToAnotherCopyWhenAServerFails) {
+  add_host("set", true, GetParam(), 2);
+  const TestServer& other = add_host("set", false);
+  expect_cells(make_reader("absent", {0, 2, kStepCount}));
+  EXPECT_GT(other.request_count, 0);
 }
 
 TEST_F(RemoteRead, PrefersALocalCopy) {

@@ -42,7 +42,7 @@ TEST(KnownIssueScaling, ALeaderKeepsItsConnectionsTo200Hosts) {
 }
 
 // A plan sorts all chunks of the set, so a reader for each of n tasks that have written one costs n^2 log n.
-TEST(KnownIssueScaling, TheReadersOfASetShareOneBlockPlan) {
+TEST(Scaling, TheReadersOfASetShareOneBlockPlan) {
   const test::TemporaryDirectory directory;
   Communicator job = Communicator::connect();
   DataSetOptions options;
@@ -52,7 +52,7 @@ TEST(KnownIssueScaling, TheReadersOfASetShareOneBlockPlan) {
       job, std::vector<Task>(4), [](DataSetWriter& writer) { writer.append_record(0, 0, 7); }, options);
   const BlockLoader first(*set.get_state(), 1024);
   const BlockLoader second(*set.get_state(), 1024);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(&first.get_plan(), &second.get_plan()), "get_plan");
+  EXPECT_EQ(&first.get_plan(), &second.get_plan());
 }
 
 }  // namespace
