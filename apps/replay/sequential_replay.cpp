@@ -10,11 +10,17 @@ namespace {
 
 constexpr std::uint64_t kStopCheckEventCount = 65'536;
 
-void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, FeeRate base_rate, Snapshot& result) {
-  AffineState& state = result.books[event.book];
+// In a Snapshot, GCC updates both with one vector operation, so that each hash has to wait for the previous one.
+struct RecordSums {
+  std::uint64_t record_count = 0;
+  std::uint64_t digest = 0;
+};
+
+void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, FeeRate base_rate, AffineState& state,
+                  RecordSums& sums) {
   const auto emit_record = [&](std::uint16_t leg) {
     const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
-    result.digest += hash_record(record, result.record_count++);
+    sums.digest += hash_record(record, sums.record_count++);
   };
   auto& [position, cash, fees] = state;
   switch (event.kind) {
@@ -63,8 +69,15 @@ std::uint64_t find_first_event(const Partition& partition, std::uint64_t positio
                                        const std::stop_token& stop_token) {
   const std::uint64_t step_size = partition.rank_count;
   const FeeRate surcharged_rate{fee_rate.numerator + surcharge.rate.numerator};
-  const auto apply_event = [&](std::uint64_t index, const Event& event) {
-    replay_event(index, event, state.is_surcharged[event.book] ? surcharged_rate : fee_rate, fee_rate, state.snapshot);
+  const auto apply_events = [&](EventRange events) {
+    RecordSums sums{state.snapshot.record_count};
+    AffineState* const books = state.snapshot.books.data();
+    source.visit_events(events, [&, has_surcharge = surcharge.is_enabled()](std::uint64_t index, const Event& event) {
+      const FeeRate rate = has_surcharge && state.is_surcharged[event.book] ? surcharged_rate : fee_rate;
+      replay_event(index, event, rate, fee_rate, books[event.book], sums);
+    });
+    state.snapshot.record_count = sums.record_count;
+    state.snapshot.digest += sums.digest;
   };
   state.is_surcharged.resize(state.snapshot.books.size());
   for (std::uint64_t begin = positions.begin, end = 0; begin < positions.end; begin = end) {
@@ -77,7 +90,7 @@ std::uint64_t find_first_event(const Partition& partition, std::uint64_t positio
     for (std::uint64_t index = find_first_event(partition, begin), end_index = find_first_event(partition, end);
          index < end_index; index += kStopCheckEventCount) {
       if (stop_token.stop_requested()) return;
-      source.visit_events({index, std::min(end_index, index + kStopCheckEventCount)}, apply_event);
+      apply_events({index, std::min(end_index, index + kStopCheckEventCount)});
     }
   }
 }
