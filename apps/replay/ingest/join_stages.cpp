@@ -234,12 +234,15 @@ class JoinStages {
  public:
   JoinStages(StageRunner& stages, ParsedInput& input, std::uint64_t candidate_count)
       : stages_(stages), input_(input), layout_(input.get_layout()) {
+    std::uint64_t block_bytes = 0;
     for (std::size_t block = 0; block < layout_.blocks.size(); ++block) {
+      block_bytes += layout_.blocks[block].summary.get_byte_count();
       const std::uint32_t amendment_count = layout_.blocks[block].summary.amendment_count;
       amendment_count_ += amendment_count;
       if (amendment_count > 0) amending_blocks_.push_back(block);
     }
-    byte_count_ = (candidate_count + amendment_count_) * kEncodedRowBytes;
+    const std::uint64_t mean_row_bytes = block_bytes / std::max<std::uint64_t>(1, layout_.get_row_count());
+    byte_count_ = (candidate_count + amendment_count_) * std::max(kEncodedRowBytes, mean_row_bytes);
     partition_count_ = count_partitions(byte_count_, layout_.limits.partition_bytes);
   }
 

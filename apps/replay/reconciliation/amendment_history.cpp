@@ -31,18 +31,6 @@ bool may_be_same_reversal(std::uint64_t left_id, std::uint64_t right_id) {
   return left_form == right_form ? distance_s == 0 : distance_s < kDayNs / kSecondNs;
 }
 
-// Keeps `entries` ascending and distinct, with the `max_count` greatest.
-template <typename Entry, typename Projection>
-void add_greatest_entries(std::vector<Entry>& entries, std::span<const Entry> other_entries, Projection get_id,
-                          std::size_t max_count) {
-  for (const Entry& entry : other_entries) {
-    const std::uint64_t id = std::invoke(get_id, entry);
-    const auto position = std::ranges::lower_bound(entries, id, {}, get_id);
-    if (position == entries.end() || std::invoke(get_id, *position) != id) entries.insert(position, entry);
-    if (entries.size() > max_count) entries.erase(entries.begin());
-  }
-}
-
 }  // namespace
 
 // Another delivery may add or omit the decimals of a second. Without a key, only the time identifies the trade.
@@ -58,13 +46,27 @@ std::uint64_t make_reversal_id(const Event& trade, const Amendment& reversal, co
 }
 
 void add_reversal_ids(std::vector<std::uint64_t>& ids, std::span<const std::uint64_t> other_ids) {
-  add_greatest_entries(ids, other_ids, std::identity(), kMaxReversalIdCount);
+  for (const std::uint64_t id : other_ids) {
+    const auto position = std::ranges::lower_bound(ids, id);
+    if (position == ids.end() || *position != id) ids.insert(position, id);
+    if (ids.size() > kMaxReversalIdCount) ids.erase(ids.begin());
+  }
+}
+
+void AmendmentHistory::add_booked_reversals(std::span<const BookedReversal> others) {
+  if (others.empty()) return;
+  const auto middle = booked_reversals.insert(booked_reversals.end(), others.begin(), others.end());
+  const auto end = booked_reversals.end();
+  std::ranges::stable_sort(middle, end, {}, &BookedReversal::id);
+  const auto first = std::ranges::lower_bound(booked_reversals.begin(), middle, middle->id, {}, &BookedReversal::id);
+  std::ranges::inplace_merge(first, middle, end, {}, &BookedReversal::id);
+  booked_reversals.erase(std::ranges::unique(first, end, {}, &BookedReversal::id).begin(), end);
 }
 
 void AmendmentHistory::add_history(const AmendmentHistory& other) {
   row_times.add_span(other.row_times);
   add_reversal_ids(reversal_ids, other.reversal_ids);
-  add_greatest_entries(booked_reversals, std::span(other.booked_reversals), &BookedReversal::id, SIZE_MAX);
+  add_booked_reversals(other.booked_reversals);
   if (other.least_untimed_reversal &&
       (!least_untimed_reversal || other.least_untimed_reversal->id < least_untimed_reversal->id)) {
     least_untimed_reversal = other.least_untimed_reversal;

@@ -43,6 +43,8 @@ struct AmendmentHistory {
   EventTime first_crossing_time;
   SourceRow first_crossing_source;
 
+  // `others` may have any order. Each id keeps its first reversal. A call may move all elements, so add many at once.
+  void add_booked_reversals(std::span<const BookedReversal> others);
   void add_history(const AmendmentHistory& other);
   void shift_source_files(std::uint32_t offset) noexcept;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "replay/hash.hpp"
@@ -73,53 +74,111 @@ void check_owner_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses
   }
 }
 
-// The quantity 0 is unstated, and matches every other.
-void visit_matching_rows(const std::map<std::int64_t, Row>& rows_by_quantity, std::int64_t quantity,
-                         const auto& visit_row) {
-  if (quantity == 0) {
-    for (const auto& entry : rows_by_quantity) visit_row(entry.second);
-    return;
-  }
-  for (const std::int64_t matching_quantity : {quantity, std::int64_t{0}}) {
-    const auto entry = rows_by_quantity.find(matching_quantity);
-    if (entry != rows_by_quantity.end()) visit_row(entry->second);
-  }
-}
+// Two rows with common values may be one if their quantities are equal or one is unstated, and their times are equal or
+// one is vague. A row therefore joins up to four groups: that of its common values, and those that also have its
+// quantity, its time or both. Each group then needs to remember only a few rows.
+struct GroupedRow {
+  struct Group {
+    std::array<std::int64_t, 5> values{};
+    std::optional<std::int64_t> quantity{};
+    std::optional<std::int64_t> nanoseconds{};
 
-// The rows of `uses` with the common values of its next one. Without `compares_all_rows`, two files may have equal rows
-// that have no time.
-void check_equal_group(const InputLayout& layout, ExternalSorter<ValueUse>& uses, bool compares_all_rows,
-                       EarliestError& errors) {
-  // The first row with each list of key columns and each quantity.
-  using FirstRows = std::map<std::vector<std::string>, std::map<std::int64_t, Row>>;
-  FirstRows all_rows;
-  FirstRows vague_rows;                            // With only a date, or without a time.
-  std::map<std::int64_t, FirstRows> rows_by_time;  // The others.
-  const auto values = uses.peek_record()->values;
-  while (uses.peek_record() != nullptr && uses.peek_record()->values == values) {
-    const Row row = uses.take_record().row;
-    const auto key_names = row.key.empty() ? std::vector<std::string>() : layout.files[row.file_index].key_names;
-    const bool is_vague = row.time.is_date() || !row.time.has_value();
-    FirstRows& own_rows = is_vague ? vague_rows : rows_by_time[row.time.nanoseconds];
-    const auto compare_with_row = [&](const Row& earlier) {
-      if (earlier.file_index == row.file_index || !may_be_same_time(earlier.time, row.time)) return;
-      if (!compares_all_rows && !(earlier.time.has_value() && row.time.has_value())) return;
-      errors.report_error(row.index, [&] {
-        return fmt::format(
-            "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove "
-            "one, or pass --duplicates keep if both apply",
-            layout.describe_row(row.source), layout.describe_row(earlier.source));
-      });
-    };
-    for (const FirstRows* const rows : {&own_rows, is_vague ? &all_rows : &vague_rows}) {
-      for (const auto& [earlier_names, rows_by_quantity] : *rows) {
-        if (key_names.empty() || earlier_names != key_names) {
-          visit_matching_rows(rows_by_quantity, row.event.quantity, compare_with_row);
-        }
+    static auto get_fields(auto& self) { return std::tie(self.values, self.quantity, self.nanoseconds); }
+    friend auto operator<=>(const Group&, const Group&) = default;
+  };
+
+  Group group;
+  std::uint64_t index = 0;
+  std::uint32_t file_index = 0;
+  SourceRow source;
+  EventTime time;
+  bool has_key = false;
+  bool has_quantity = false;  // One that the common values lack.
+
+  [[nodiscard]] bool has_vague_time() const noexcept { return time.is_date() || !time.has_value(); }
+  // Whether the other rows of its group may have another time, although none is vague.
+  [[nodiscard]] bool needs_equal_time() const noexcept {
+    return !has_vague_time() && !group.nanoseconds && group.values.back() != time.nanoseconds;
+  }
+  static auto get_fields(auto& self) {
+    return std::tie(self.group, self.index, self.file_index, self.source, self.time, self.has_key, self.has_quantity);
+  }
+  friend bool operator<(const GroupedRow& left, const GroupedRow& right) {
+    return std::tie(left.group, left.index) < std::tie(right.group, right.index);
+  }
+};
+
+// Without `compares_all_rows`, two files may have equal rows that have no time.
+class EqualRowCheck {
+ public:
+  EqualRowCheck(const InputLayout& layout, bool compares_all_rows, EarliestError& errors)
+      : layout_(layout), compares_all_rows_(compares_all_rows), errors_(errors) {}
+
+  // The rows of each group are consecutive, and in their order.
+  void add_row(const GroupedRow& row) {
+    if (!first_rows_.empty() && first_rows_.begin()->second.row.group != row.group) first_rows_.clear();
+    const auto key_names = row.has_key ? layout_.files[row.file_index].key_names : std::vector<std::string>();
+    const std::int64_t day = has_date(row.time) ? get_local_day(row.time) : 0;
+    for (const auto& [form, first] : first_rows_) {
+      if (!key_names.empty() && std::get<0>(form) == key_names) continue;
+      if (!row.group.quantity && row.has_quantity && first.row.has_quantity) continue;
+      if (row.needs_equal_time() && !first.row.has_vague_time()) continue;
+      compare_rows(first.row, row);
+      if (const auto entry = first.rows_by_day.find(day); entry != first.rows_by_day.end()) {
+        compare_rows(entry->second, row);
       }
     }
-    for (FirstRows* const rows : {&own_rows, &all_rows}) (*rows)[key_names].try_emplace(row.event.quantity, row);
+    first_rows_.try_emplace({key_names, row.has_vague_time(), row.has_quantity}, FirstRows{row})
+        .first->second.rows_by_day.try_emplace(day, row);
   }
+
+ private:
+  struct FirstRows {
+    GroupedRow row;
+    std::map<std::int64_t, GroupedRow> rows_by_day{};  // The common values lack the day if a file has no times.
+  };
+
+  void compare_rows(const GroupedRow& earlier, const GroupedRow& row) {
+    if (earlier.file_index == row.file_index || !may_be_same_time(earlier.time, row.time)) return;
+    if (!compares_all_rows_ && !(earlier.time.has_value() && row.time.has_value())) return;
+    errors_.report_error(row.index, [&] {
+      return fmt::format(
+          "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove "
+          "one, or pass --duplicates keep if both apply",
+          layout_.describe_row(row.source), layout_.describe_row(earlier.source));
+    });
+  }
+
+  const InputLayout& layout_;
+  bool compares_all_rows_;
+  EarliestError& errors_;
+  // Of the current group. By the key columns, has_vague_time() and has_quantity.
+  std::map<std::tuple<std::vector<std::string>, bool, bool>, FirstRows> first_rows_;
+};
+
+void check_equal_groups(const InputLayout& layout, ExternalSorter<ValueUse>& uses, EqualRowCheck check) {
+  ExternalSorter<GroupedRow> subgroups(layout.limits);
+  while (uses.peek_record() != nullptr) {
+    const ValueUse use = uses.take_record();
+    const Row& row = use.row;
+    const bool has_quantity = row.event.kind == EventKind::kDividend && row.event.quantity != 0;
+    const auto make_row = [&](std::optional<std::int64_t> quantity, std::optional<std::int64_t> nanoseconds) {
+      return GroupedRow{{use.values, quantity, nanoseconds},
+                        row.index,
+                        row.file_index,
+                        row.source,
+                        row.time,
+                        !row.key.empty(),
+                        has_quantity};
+    };
+    const GroupedRow grouped = make_row(std::nullopt, std::nullopt);
+    check.add_row(grouped);
+    if (has_quantity) subgroups.add_record(make_row(row.event.quantity, std::nullopt));
+    if (!grouped.needs_equal_time()) continue;
+    subgroups.add_record(make_row(std::nullopt, row.time.nanoseconds));
+    if (has_quantity) subgroups.add_record(make_row(row.event.quantity, row.time.nanoseconds));
+  }
+  for (subgroups.finish_input(); subgroups.peek_record() != nullptr;) check.add_row(subgroups.take_record());
 }
 
 }  // namespace
@@ -176,13 +235,10 @@ std::uint64_t ValueUse::get_partition_key() const noexcept { return hash_object(
 
 void check_equal_rows(const InputLayout& layout, const ValueComparison& comparison, ExternalSorter<ValueUse>& uses,
                       EarliestError& errors) {
-  while (uses.peek_record() != nullptr) {
-    if (comparison.kind == ValueComparison::Kind::kOwners) {
-      check_owner_group(layout, uses, errors);
-    } else {
-      check_equal_group(layout, uses, comparison.kind == ValueComparison::Kind::kAllRows, errors);
-    }
+  if (comparison.kind != ValueComparison::Kind::kOwners) {
+    return check_equal_groups(layout, uses, {layout, comparison.kind == ValueComparison::Kind::kAllRows, errors});
   }
+  while (uses.peek_record() != nullptr) check_owner_group(layout, uses, errors);
 }
 
 }  // namespace rankscan::replay

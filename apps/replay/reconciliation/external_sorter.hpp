@@ -15,6 +15,7 @@
 namespace rankscan::replay {
 
 // Holds one run in memory while records are added, and one block of at most `fan_in` + 1 runs while they are taken.
+// In the lengths of both, a record with a member `row` counts with Row::get_weight().
 template <typename Record>
 class ExternalSorter {
  public:
@@ -25,8 +26,10 @@ class ExternalSorter {
         fan_in_(limits.merge_fan_in) {}
 
   void add_record(Record&& record) {
+    buffer_length_ += get_length(record);
     buffer_.push_back(std::move(record));
-    if (buffer_.size() < run_length_) return;
+    if (buffer_length_ < run_length_) return;
+    buffer_length_ = 0;
     Merger merger;
     add_to_merger(merger, make_memory_run(std::exchange(buffer_, {})));
     buffer_.reserve(run_length_);
@@ -58,6 +61,13 @@ class ExternalSorter {
     std::vector<Record> records;
   };
   using Merger = std::vector<Run>;  // A heap of runs whose `records` are not empty.
+
+  static std::size_t get_length(const Record& record) noexcept {
+    if constexpr (requires { record.row.get_weight(); })
+      return record.row.get_weight();
+    else
+      return 1;
+  }
 
   static bool begins_later(const Run& left, const Run& right) { return right.records.back() < left.records.back(); }
 
@@ -95,9 +105,10 @@ class ExternalSorter {
   Run write_run(Merger& merger) {
     Run run;
     std::vector<Record> block;
-    while (!merger.empty()) {
-      block.push_back(take_least_record(merger));
-      if (block.size() == block_length_ || merger.empty()) {
+    for (std::size_t length = 0; !merger.empty();) {
+      length += get_length(block.emplace_back(take_least_record(merger)));
+      if (length >= block_length_ || merger.empty()) {
+        length = 0;
         std::ranges::reverse(block);
         run.blocks.push_back(store_.append_block(encode_fields(block)));
         block.clear();
@@ -112,6 +123,7 @@ class ExternalSorter {
   std::size_t block_length_;
   std::size_t fan_in_;
   std::vector<Record> buffer_;
+  std::size_t buffer_length_ = 0;
   std::deque<Run> runs_;
   Merger output_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <optional>
 
@@ -126,6 +127,9 @@ class BlockSummarizer {
       finish_books(batch);
       summarize_file(batch);
       hash_events();
+    }
+    for (const auto& [slot, reversals] : booked_reversals_) {
+      result_.books[slot].history.amendments.front().add_booked_reversals(reversals);
     }
     for (const IndexedHistory& book : result_.books) result_.file.row_times.span.add_span(book.history.times);
     result_.file.event_count = result_.fingerprinter.get_event_count();
@@ -338,6 +342,8 @@ class BlockSummarizer {
       } else {
         const bool is_booked = std::ranges::binary_search(batch.selected.event_rows, row);
         history = summarize_reversal(block_.rows, rows, row, is_booked);
+        for (const BookedReversal& booked : std::exchange(history.booked_reversals, {}))
+          booked_reversals_[slot].push_back(booked);
         // The book gets the hashes that it would have if the trade were of an earlier night.
         if (!is_booked) hashed_events_.push_back({row, slot, reverse_trade(event), false});
       }
@@ -413,6 +419,7 @@ class BlockSummarizer {
   std::vector<std::uint32_t> slots_;        // By book: 1 + its index in result_.books, or 0.
   std::vector<std::uint64_t> name_hashes_;  // As result_.books.
   std::vector<BookEvents> book_events_;     // Likewise.
+  std::map<std::size_t, std::vector<BookedReversal>> booked_reversals_;  // By slot. The histories get them at the end.
   // Of the current batch.
   std::vector<std::size_t> batch_slots_;
   std::vector<HashedEvent> hashed_events_;

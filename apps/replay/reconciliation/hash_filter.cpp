@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "replay/hash.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
@@ -123,8 +124,17 @@ HashWriter::HashWriter(std::size_t partition_count, WriteFunction write_run)
 
 void HashWriter::begin_block(std::uint32_t block_index, std::size_t row_count) {
   block_index_ = block_index;
+  recent_rows_.assign(kRecentRowCount, {});
   run_capacity_ = std::min(kMaxRunEntryCount, 2 * row_count / entry_counts_.size() + 6);
   runs_.resize(std::max(runs_.size(), entry_counts_.size() * (run_capacity_ + 1)));
+}
+
+// Only the first row must meet those of other blocks. All match each other under a hash that also depends on the block,
+// so no partition gets all rows of a frequent hash.
+void HashWriter::add_repetition(RecentRow& first, std::uint32_t row) {
+  const std::uint64_t block_hash = hash_object(first.coarse_hash, block_index_);
+  if (first.row != kNoValue) add_entry(block_hash, first.tags, std::exchange(first.row, kNoValue));
+  add_entry(block_hash, first.tags, row);
 }
 
 void HashWriter::flush_run(std::size_t partition) {

@@ -35,19 +35,35 @@ class HashWriter {
   // `row_count` is an estimate.
   void begin_block(std::uint32_t block_index, std::size_t row_count);
   void add_hash(const RowHash& hash, std::uint32_t row) {
-    const std::size_t partition = (hash.coarse_hash & UINT32_MAX) * entry_counts_.size() >> 32U;
-    std::uint32_t& entry_count = entry_counts_[partition];
-    runs_[partition * (run_capacity_ + 1) + ++entry_count] = (hash.coarse_hash >> kCoarseShift << kCoarseShift) |
-                                                             hash.second_tag << (kBlockRowBits + kTagBits) |
-                                                             hash.first_tag << kBlockRowBits | row;
-    if (entry_count == run_capacity_) [[unlikely]]
-      flush_run(partition);
+    const std::uint64_t tags = hash.second_tag << kTagBits | hash.first_tag;
+    RecentRow& recent = recent_rows_[(hash.coarse_hash + hash.second_tag) % kRecentRowCount];
+    if (recent.coarse_hash == hash.coarse_hash && recent.tags == tags) [[unlikely]]
+      return add_repetition(recent, row);
+    recent = {hash.coarse_hash, static_cast<std::uint32_t>(tags), row};
+    add_entry(hash.coarse_hash, tags, row);
   }
   void finish_block();
 
   static constexpr unsigned kCoarseShift = kBlockRowBits + 2 * kTagBits;
 
  private:
+  static constexpr std::size_t kRecentRowCount = 512;
+  static constexpr std::uint32_t kNoValue = UINT32_MAX;
+  struct RecentRow {
+    std::uint64_t coarse_hash = 0;
+    std::uint32_t tags = kNoValue;
+    std::uint32_t row = kNoValue;  // Until it is repeated.
+  };
+
+  void add_entry(std::uint64_t coarse_hash, std::uint64_t tags, std::uint32_t row) {
+    const std::size_t partition = (coarse_hash & UINT32_MAX) * entry_counts_.size() >> 32U;
+    std::uint32_t& entry_count = entry_counts_[partition];
+    runs_[partition * (run_capacity_ + 1) + ++entry_count] =
+        (coarse_hash >> kCoarseShift << kCoarseShift) | tags << kBlockRowBits | row;
+    if (entry_count == run_capacity_) [[unlikely]]
+      flush_run(partition);
+  }
+  void add_repetition(RecentRow& first, std::uint32_t row);
   void flush_run(std::size_t partition);
 
   WriteFunction write_run_;
@@ -55,6 +71,7 @@ class HashWriter {
   std::size_t run_capacity_ = 0;
   std::vector<std::uint32_t> entry_counts_;  // By partition.
   std::vector<std::uint64_t> runs_;          // For each partition, a header and run_capacity_ entries.
+  std::vector<RecentRow> recent_rows_;       // Of the current block, by their hashes.
 };
 
 struct HashSearch {

@@ -96,6 +96,7 @@ class KeyJoin {
     SpellingCheck spellings(layout_);
     while (uses.peek_record() != nullptr) {
       keeps_trade_rows_ = true;
+      kept_weight_ = 0;
       resolve_next_key(uses, spellings);
       for (SortedTradeRows rows(kept_trade_rows_); rows.peek_record() != nullptr;) amend_next_trade(rows);
       kept_trade_rows_.clear();
@@ -170,8 +171,9 @@ class KeyJoin {
   }
 
   void add_trade_row(TradeRow&& row) {
+    kept_weight_ += row.row.get_weight();
     kept_trade_rows_.push_back(std::move(row));
-    if (!keeps_trade_rows_ || kept_trade_rows_.size() > layout_.limits.sort_run_length) release_trade_rows();
+    if (!keeps_trade_rows_ || kept_weight_ > layout_.limits.sort_run_length) release_trade_rows();
   }
 
   void release_trade_rows() {
@@ -509,6 +511,7 @@ class KeyJoin {
   // The rows of the current key's trades, while no other key can add to them and they are few.
   bool keeps_trade_rows_ = false;
   std::vector<TradeRow> kept_trade_rows_;
+  std::size_t kept_weight_ = 0;
 };
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
-#include <span>
+#include <array>
+#include <limits>
 #include <string>
 #include <utility>
 
@@ -28,71 +28,37 @@ bool is_other_spelling(const Row& earlier, const Row& row) {
   return true;
 }
 
-// Finds the rows whose key may be another spelling of a given one: all parts that both keys have fold equally.
-class SpellingIndex {
- public:
-  // `row` outlives the index.
-  void add_row(const Row& row) { groups_[find_present_parts(row.key)].rows.push_back(&row); }
+KeyPartSet find_present_parts(std::string_view key) {
+  KeyPartSet parts = 0;
+  for (KeyPartSet bit = 1; bit != 0 && !key.empty(); bit <<= 1U) parts |= take_key_part(key).empty() ? 0 : bit;
+  return parts;
+}
 
-  void visit_candidates(std::string_view key, const auto& visit_row) {
-    const PartSet key_parts = find_present_parts(key);
-    for (auto& [group_parts, group] : groups_) {
-      const PartSet common_parts = key_parts & group_parts;
-      auto& rows_by_hash = group.indices[common_parts];
-      for (const Row* const row : std::span(group.rows).subspan(rows_by_hash.size())) {
-        rows_by_hash.emplace(hash_parts(row->key, common_parts), row);
-      }
-      const auto [begin, end] = rows_by_hash.equal_range(hash_parts(key, common_parts));
-      for (auto entry = begin; entry != end; ++entry) visit_row(*entry->second);
+void compare_rows(const InputLayout& layout, const Row& earlier, const Row& row, EarliestError& errors) {
+  if (!is_other_spelling(earlier, row)) return;
+  errors.report_error(row.index, [&] {
+    return fmt::format(
+        "{}: the row equals an earlier one ({}), and the keys {} and {} may be two spellings of one; write them "
+        "alike, or pass --duplicates keep if both rows apply",
+        layout.describe_row(row.source), layout.describe_row(earlier.source), quote_key(row.key),
+        quote_key(earlier.key));
+  });
+}
+
+// Each group has the rows of two sets of parts.
+void check_mixed_part_sets(const InputLayout& layout, ExternalSorter<SpelledRow>& rows, EarliestError& errors) {
+  std::vector<SpelledRow> held_rows;
+  while (rows.peek_record() != nullptr) {
+    SpelledRow next = rows.take_record();
+    if (!held_rows.empty() && held_rows.front().hash != next.hash) held_rows.clear();
+    if (!next.is_streamed) {
+      held_rows.push_back(std::move(next));
+      continue;
     }
-  }
-
- private:
-  using PartSet = std::uint64_t;  // A bit for each of the first 64 parts. Later ones exclude no candidate.
-
-  struct Group {
-    std::vector<const Row*> rows;
-    std::map<PartSet, std::multimap<std::uint64_t, const Row*>> indices;  // Each is updated when it is searched.
-  };
-
-  static PartSet find_present_parts(std::string_view key) {
-    PartSet parts = 0;
-    for (PartSet bit = 1; bit != 0 && !key.empty(); bit <<= 1U) parts |= take_key_part(key).empty() ? 0 : bit;
-    return parts;
-  }
-
-  static std::uint64_t hash_parts(std::string_view key, PartSet parts) {
-    std::uint64_t hash = 0;
-    for (; parts != 0; parts >>= 1U) {
-      const std::string_view part = take_key_part(key);
-      if ((parts & 1U) != 0) hash = hash_object(fold_key(part, 1), hash);
+    for (const SpelledRow& held : held_rows) {
+      const bool is_earlier = held.row.index < next.row.index;
+      compare_rows(layout, is_earlier ? held.row : next.row, is_earlier ? next.row : held.row, errors);
     }
-    return hash;
-  }
-
-  std::map<PartSet, Group> groups_;  // By the parts that are not null.
-};
-
-// The rows of `uses` with the hash of its next one. The key join compares those with equal keys.
-void check_next_group(const InputLayout& layout, ExternalSorter<HashedRow>& uses, EarliestError& errors) {
-  const std::uint64_t hash = uses.peek_record()->hash;
-  std::map<std::string, Row> first_rows;  // By key.
-  SpellingIndex index;
-  while (uses.peek_record() != nullptr && uses.peek_record()->hash == hash) {
-    const Row row = uses.take_record().row;
-    const auto [entry, is_new_key] = first_rows.try_emplace(row.key, row);
-    if (!is_new_key) continue;
-    index.visit_candidates(row.key, [&](const Row& earlier) {
-      if (!is_other_spelling(earlier, row)) return;
-      errors.report_error(row.index, [&] {
-        return fmt::format(
-            "{}: the row equals an earlier one ({}), and the keys {} and {} may be two spellings of one; write them "
-            "alike, or pass --duplicates keep if both rows apply",
-            layout.describe_row(row.source), layout.describe_row(earlier.source), quote_key(row.key),
-            quote_key(earlier.key));
-      });
-    });
-    index.add_row(entry->second);
   }
 }
 
@@ -120,19 +86,58 @@ void SpellingCheck::add_row(std::uint64_t key_hash, const Row& row) {
     is_waiting_ = true;
   }
   waiting_rows_.push_back(row);
+  waiting_rows_.back().kept_values.clear();
   is_waiting_ &= row.key == waiting_rows_.front().key && waiting_rows_.size() <= layout_.limits.sort_run_length;
   if (is_waiting_) return;
   for (Row& waiting : waiting_rows_) {
-    const std::uint64_t event_hash = hash_event(waiting.event, std::uint64_t{waiting.event.book} << 8U);
-    const std::uint64_t hash = hash_object(fold_key(waiting.key, part_count_), event_hash);
-    compared_rows_.add_record({hash, std::move(waiting)});
+    const KeyPartSet parts = *part_sets_.insert(find_present_parts(waiting.key)).first;
+    const std::uint64_t hash = hash_row(waiting, parts, parts);
+    compared_rows_.add_record({hash, false, std::move(waiting)});
   }
   waiting_rows_.clear();
 }
 
+std::uint64_t SpellingCheck::hash_row(const Row& row, KeyPartSet parts, KeyPartSet other_parts) const {
+  std::uint64_t hash = hash_object(
+      std::array{fold_key(row.key, part_count_), std::min(parts, other_parts), std::max(parts, other_parts)},
+      hash_event(row.event, std::uint64_t{row.event.book} << 8U));
+  std::string_view key = row.key;
+  for (KeyPartSet common_parts = parts & other_parts; common_parts != 0; common_parts >>= 1U) {
+    const std::string_view part = take_key_part(key);
+    if ((common_parts & 1U) != 0) hash = hash_object(fold_key(part, 1), hash);
+  }
+  return hash;
+}
+
+// Only the first row of each key counts, because the key join compares the others with it.
+void SpellingCheck::check_equal_part_sets(ExternalSorter<SpelledRow>& mixed_rows, EarliestError& errors) {
+  const std::uint64_t hash = compared_rows_.peek_record()->hash;
+  std::vector<Row> first_rows;
+  std::set<std::string> keys;
+  while (compared_rows_.peek_record() != nullptr && compared_rows_.peek_record()->hash == hash) {
+    Row row = compared_rows_.take_record().row;
+    if (!keys.insert(row.key).second) continue;
+    // Within a file, two spellings differ in a null part, which a KeyPartSet shows unless the key has too many.
+    const bool has_few_parts = std::ranges::count(row.key, kKeySeparator) < std::numeric_limits<KeyPartSet>::digits;
+    for (const Row& earlier : first_rows) {
+      if ((has_few_parts && earlier.file_index == row.file_index) || errors.get_position().row_index < row.index) break;
+      compare_rows(layout_, earlier, row, errors);
+    }
+    const KeyPartSet parts = find_present_parts(row.key);
+    for (const KeyPartSet other_parts : part_sets_) {
+      // A subset is less, and few rows with it can share a group.
+      if (other_parts != parts) mixed_rows.add_record({hash_row(row, parts, other_parts), other_parts < parts, row});
+    }
+    first_rows.push_back(std::move(row));
+  }
+}
+
 void SpellingCheck::report_errors(EarliestError& errors) {
   compared_rows_.finish_input();
-  while (compared_rows_.peek_record() != nullptr) check_next_group(layout_, compared_rows_, errors);
+  ExternalSorter<SpelledRow> mixed_rows(layout_.limits);
+  while (compared_rows_.peek_record() != nullptr) check_equal_part_sets(mixed_rows, errors);
+  mixed_rows.finish_input();
+  check_mixed_part_sets(layout_, mixed_rows, errors);
 }
 
 }  // namespace rankscan::replay

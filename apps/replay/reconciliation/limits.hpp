@@ -16,7 +16,7 @@ struct ReconciliationLimits {
   std::uint64_t partition_bytes = std::size_t{1} << 20U;   // That a task of a shuffle should at least read.
   std::size_t spill_memory_bytes = std::size_t{4} << 20U;  // A sorter's later runs go to temporary files.
   std::size_t sort_run_length = 16'384;                    // Rows that a sorter holds in memory.
-  std::size_t merge_fan_in = 32;                           // Sorted runs that are merged at once. At least 2.
+  std::size_t merge_fan_in = 256;                          // Sorted runs that are merged at once. At least 2.
   std::uint64_t hash_mask = UINT64_MAX;                    // Tests truncate the hashes to cause collisions.
 
   // Those that determine the tasks and what they write.

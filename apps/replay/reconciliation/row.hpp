@@ -24,6 +24,13 @@ struct Row {
   Amendment amendment;  // Unless the action is kBook.
   std::vector<std::string> kept_values;
 
+  // As how many rows it counts in ReconciliationLimits::sort_run_length, which thereby also bounds the bytes.
+  [[nodiscard]] std::size_t get_weight() const noexcept {
+    constexpr std::size_t kUnitBytes = 512;
+    std::size_t byte_count = key.size() + amendment.referenced_key.size() + kept_values.size() * sizeof(std::string);
+    for (const std::string& value : kept_values) byte_count += value.size();
+    return 1 + byte_count / kUnitBytes;
+  }
   static auto get_fields(auto& self) {
     auto& event = self.event;  // It has padding.
     return std::tie(self.index, self.file_index, self.source, event.quantity, event.price, event.book, event.kind,
@@ -37,17 +44,6 @@ struct TimedRow {
   SourceRow source;
 
   static auto get_fields(auto& self) { return std::tie(self.time, self.source); }
-};
-
-// Sorts into groups of equal hashes.
-struct HashedRow {
-  std::uint64_t hash = 0;
-  Row row;
-
-  static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
-  friend bool operator<(const HashedRow& left, const HashedRow& right) {
-    return std::tie(left.hash, left.row.index) < std::tie(right.hash, right.row.index);
-  }
 };
 
 [[nodiscard]] inline std::string quote_key(std::string key) {

@@ -83,6 +83,28 @@ TEST_F(ResourceUse, AMergeByTimeDoesNotHoldAllLongRowsAtOnce) {
   EXPECT_LT(usage.peak_bytes, input_bytes * 3 / 4);
 }
 
+// Each input has one group of rows that the join compares with each other.
+TEST_F(ResourceUse, AGroupOfSimilarRowsIsNotHeldInMemory) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
+#endif
+  constexpr int kRowCount = 100'000;
+  constexpr std::uint64_t kMaxRowBytes = 300;  // A row in memory alone has more.
+  write_file({0}, "scope.json", R"({"columns": {"order": "key-scope", "fill": "key"}})");
+  write_file({0}, "earlier.csv", "date,symbol,side,quantity,price\n2031-03-13,ACME,buy,2,1\n");
+  const auto expect_bounded_memory = [&](const char* options, const char* header, const char* row_format) {
+    const auto measure_peak = [&](int row_count) {
+      write_rows(header, row_count, [&](int row) { return fmt::format(fmt::runtime(row_format), row + 1); });
+      return measure_command(fmt::format("replay -n 1 --cores 1 {} trades.csv", options)).peak_bytes;
+    };
+    EXPECT_LT(measure_peak(2 * kRowCount), measure_peak(kRowCount) + kRowCount * kMaxRowBytes) << row_format;
+  };
+  expect_bounded_memory("--schema scope.json --trades", "order,fill,symbol,side,quantity,price", "O{},1,ACME,buy,1,1");
+  expect_bounded_memory("--trades earlier.csv", "date,symbol,side,quantity,price", "2031-03-14,ACME,dividend,{},1");
+  expect_bounded_memory("--duplicates skip --trades earlier.csv", "time,symbol,side,quantity,price",
+                        "2031-03-14T10:00:00.{:06}Z,ACME,buy,1,1");
+}
+
 // The third line decides the refusal.
 TEST_F(ResourceUse, TheRowsOfAFrequentKeyAreNotAllSentToOneTask) {
   const std::uint64_t input_bytes =

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <set>
 
+#include "replay/reconciliation/hash_filter.hpp"
 #include "unit/replay/reconciliation/converted_files.hpp"
 
 namespace rankscan::replay::test {
@@ -107,6 +109,27 @@ TEST(KeyRuns, TheSentRowsOfAKeyDoNotGrowWithItsRows) {
       EXPECT_EQ(skipped_row_count, policy == DuplicatePolicy::kSkip && !has_different_values ? omitted_row_count : 0);
     }
   }
+}
+
+TEST(KeyRuns, TheHashesOfAFrequentKeyAreDividedAmongThePartitions) {
+  constexpr std::uint32_t kBlockCount = 64;
+  constexpr std::uint32_t kRowCount = 100;
+  std::vector<std::vector<std::byte>> partitions(16);
+  HashWriter writer(partitions.size(), [&](std::size_t partition, Bytes run) {
+    partitions[partition].insert(partitions[partition].end(), run.begin(), run.end());
+  });
+  for (std::uint32_t block = 0; block <= kBlockCount; ++block) {
+    writer.begin_block(block, kRowCount);
+    for (std::uint32_t row = 0; row < (block < kBlockCount ? kRowCount : 1); ++row) writer.add_hash({7, 1, 2}, row);
+    writer.finish_block();
+  }
+  std::set<std::pair<std::uint32_t, std::uint32_t>> reported_rows;
+  for (const std::vector<std::byte>& runs : partitions) {
+    EXPECT_LT(runs.size(), sizeof(std::uint64_t) * kBlockCount * kRowCount / 4);
+    find_repeated_hashes({[&](const auto& visit_runs) { visit_runs(runs); },
+                          [&](std::uint32_t block, std::uint32_t row) { reported_rows.emplace(block, row); }});
+  }
+  EXPECT_EQ(reported_rows.size(), kBlockCount * kRowCount + 1);
 }
 
 }  // namespace
