@@ -46,6 +46,7 @@ ColumnConverter::ColumnConverter(const FileLayout& layout, const Schema& schema,
   for (const std::string& value : layout.path_values) {
     path_offsets_.push_back(static_cast<std::uint32_t>((path_text_.append(value) += '/').size()));
   }
+  for (const auto& [column, value] : layout.repeated_path_values) path_spellings_.push_back(value);
   path_text_.append(kPaddingBytes, '\0');
   block_.columns.resize(binding_.columns.size());
   const std::size_t field_count = layout.shape.names.size();
@@ -92,8 +93,9 @@ void ColumnConverter::load_fields(bool has_trailing_delimiter, const ParseState&
     block_.reject_rows(block_.columns[column],
                        [&](std::string_view field) { return std::ranges::count(schema_.null_markers, field) > 0; });
   }
-  for (const auto& entry : layout_.repeated_path_values) {
-    block_.reject_rows(block_.columns[entry.first], [&](std::string_view field) { return field != entry.second; });
+  for (std::size_t index = 0; index < path_spellings_.size(); ++index) {
+    block_.reject_rows(block_.columns[layout_.repeated_path_values[index].first],
+                       [&](std::string_view field) { return !is_path_spelling(index, field); });
   }
   layout_.shape.reject_special_rows(block_, state);
 }

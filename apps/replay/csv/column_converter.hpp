@@ -46,6 +46,13 @@ class ColumnConverter {
   [[nodiscard]] BlockResults& get_results() noexcept { return results_; }
   [[nodiscard]] std::size_t get_row_offset(std::size_t row) const noexcept { return index_.get_row_offset(row); }
 
+  // `index` is that in FileLayout::repeated_path_values. A field is accepted if it is that value, or the last other
+  // spelling that RowConverter has accepted.
+  [[nodiscard]] bool is_path_spelling(std::size_t index, std::string_view field) const noexcept {
+    return field == path_spellings_[index] || field == layout_.repeated_path_values[index].second;
+  }
+  void set_path_spelling(std::size_t index, std::string_view field) { path_spellings_[index] = field; }
+
   // Appends the accepted rows [begin, end). The first is in the line `line`.
   void append_rows(std::size_t begin, std::size_t end, std::uint64_t line, RowBatch& batch) const;
 
@@ -64,6 +71,7 @@ class ColumnConverter {
   std::vector<std::size_t> nullable_columns_;  // Whose readers do not know the declared null markers.
   std::string path_text_;                      // The values of the path, padded, with their offsets as in FieldColumn.
   std::vector<std::uint32_t> path_offsets_{0};
+  std::vector<std::string> path_spellings_;
 
   FieldIndex index_;
   FieldBlock block_;

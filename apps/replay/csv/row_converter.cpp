@@ -303,9 +303,11 @@ bool RowConverter::append_hidden_amendment(const RowMeaning& meaning, ParseState
 }
 
 // A directory `name=value` states that value for all its rows, also if their file has the column.
-inline void RowConverter::check_repeated_path_values() const {
-  for (const auto& [column, value] : layout_.repeated_path_values) {
+inline void RowConverter::check_repeated_path_values() {
+  for (std::size_t index = 0; index < layout_.repeated_path_values.size(); ++index) {
+    const auto& [column, value] = layout_.repeated_path_values[index];
     const std::string_view field = fields_[column];
+    if (columns_.is_path_spelling(index, field)) continue;
     if (!is_null_name(field, schema_.null_markers) &&
         !matches_path_value(field, value, binding_.columns[column], schema_)) {
       throw InputError(fmt::format(
@@ -313,6 +315,7 @@ inline void RowConverter::check_repeated_path_values() const {
           "the directory",
           quote_value(binding_.columns[column].name), quote_value(field), quote_value(value)));
     }
+    columns_.set_path_spelling(index, field);
   }
 }
 
@@ -454,11 +457,11 @@ Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValue
   }
   if (const std::string_view text = get_value(Role::kOriginalTime); !text.empty()) {
     const BoundColumn& column = binding_.columns[binding_.get_column(Role::kOriginalTime)];
-    const NamedZone own_zone = find_column_zone(column, schema_);
+    if (!original_time_zone_) original_time_zone_ = find_column_zone(column, schema_).text;
     const std::string_view row_zone = default_zone_.empty() ? get_value(Role::kZone) : default_zone_;
     const std::optional<EventTime> time =
         TimeParser({column.declaration.time_format, "", layout_.times.date_layouts})
-            .parse_fields({text, "", own_zone.text.empty() ? row_zone : own_zone.text});
+            .parse_fields({text, "", original_time_zone_->empty() ? row_zone : *original_time_zone_});
     if (!time) {
       throw InputError(fmt::format("{} in column {} is not a valid time", quote_value(text), quote_value(column.name)));
     }

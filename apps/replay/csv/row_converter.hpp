@@ -50,7 +50,7 @@ class RowConverter {
   [[nodiscard]] bool append_hidden_amendment(const RowMeaning& meaning, ParseState& state, RowBatch& batch);
   void append_row(const RowValues& values, RowAction action, std::string_view key, const EventTime& time,
                   std::int64_t sequence_number, const ParseState& state, RowBatch& batch) const;
-  void check_repeated_path_values() const;
+  void check_repeated_path_values();
   void check_new_event(std::string_view key);
   // Whether a longer valid value in the current row's last field, that of `column_index`, could change the result.
   // `event` is the row's, or null if the row is skipped.
@@ -66,6 +66,7 @@ class RowConverter {
   TimeParser times_;
   std::optional<TimeParser> dates_;  // For the date column alone, if check_date() applies.
   std::string_view default_zone_;
+  std::optional<std::string> original_time_zone_;  // Of that column, once a row has needed it.
   bool nets_accounts_;
   bool needs_event_check_;  // Whether check_new_event() can fail.
   Fields fields_;           // Of the current row, and then the values of the path.

@@ -15,6 +15,8 @@ constexpr char to_upper(char character) noexcept {
 
 constexpr bool is_letter(char character) noexcept { return to_upper(character) >= 'A' && to_upper(character) <= 'Z'; }
 
+constexpr bool is_lower_case(char character) noexcept { return to_upper(character) != character; }
+
 inline bool is_ascii(std::string_view text) noexcept {
   return std::ranges::all_of(text, [](char character) { return static_cast<unsigned char>(character) <= '\x7F'; });
 }

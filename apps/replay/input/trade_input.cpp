@@ -48,8 +48,7 @@ struct EncodedInput {
   std::vector<PipeCopy> pipe_copies{};
 
   static auto get_fields(auto& self) {
-    return std::tie(self.paths, self.schema, self.schema.column_units, self.expected_event_count, self.is_resolved,
-                    self.pipe_copies);
+    return std::tie(self.paths, self.schema, self.expected_event_count, self.is_resolved, self.pipe_copies);
   }
 };
 
@@ -112,12 +111,9 @@ void check_stored_accounts(const std::vector<std::string>& book_names, const Sch
 
 RunIdentity describe_trade_input(const TradeInput& input) {
   const std::string first_path = input.paths.empty() ? "" : input.paths.front();
-  std::uint64_t schema_hash = hash_bytes(encode_fields(input.schema));
-  if (!input.schema.column_units.empty())
-    schema_hash = hash_bytes(encode_fields(input.schema.column_units), schema_hash);
   return {{"list of trade files", fmt::format("{} from {} with the hash {:016x}", input.paths.size(), first_path,
                                               hash_bytes(encode_fields(input.paths)))},
-          {"schema and column options", fmt::format("{:016x}", schema_hash)}};
+          {"schema and column options", fmt::format("{:016x}", hash_schema(input.schema))}};
 }
 
 std::vector<std::byte> encode_trade_input(const TradeInput& input) {

@@ -30,7 +30,6 @@ class LegacyMetadata final : public StoredMetadata {
   std::uint64_t locate_row_table(std::uint64_t offset, AmountOpener open_amounts);
 
   [[nodiscard]] InputMetadata read_metadata() const override;
-  // A book has only the times and the currency that have one possible meaning.
 
  private:
   std::shared_ptr<File> file_;

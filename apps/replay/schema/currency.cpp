@@ -61,7 +61,6 @@ constexpr auto kUnitNames = std::to_array<std::pair<std::string_view, std::strin
                                                                                           {"(C)", "CENTS"},
                                                                                           {"¢", "CENTS"}});
 
-bool is_lower_case(char byte) { return to_upper(byte) != byte; }
 bool is_upper_case(char byte) { return is_letter(byte) && !is_lower_case(byte); }
 
 // Market data marks a price in cents by one lower-case letter at the end of the code, as in "USd" or "ZARc".

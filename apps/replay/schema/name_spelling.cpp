@@ -23,9 +23,7 @@ std::string remove_fraction_zeros(std::string text) {
 
 // "1,001" and the formula ="1001", with which an export keeps a number as text, both become "1001".
 std::string remove_number_format(std::string_view text) {
-  if (text.size() > 3 && text.starts_with("=\"") && text.ends_with('"')) {
-    text = text.substr(2, text.size() - 3);
-  }
+  text = remove_text_formula(text);
   std::string result(text);
   if (text.size() > 4 && text[text.size() - 4] == ',' &&
       text.find_first_not_of("0123456789,") == std::string_view::npos) {
@@ -43,6 +41,11 @@ std::string remove_midnights(std::string text) {
 }
 
 }  // namespace
+
+std::string_view remove_text_formula(std::string_view text) noexcept {
+  const bool is_formula = text.size() > 3 && text.starts_with("=\"") && text.ends_with('"');
+  return is_formula ? text.substr(2, text.size() - 3) : text;
+}
 
 std::size_t count_midnight_bytes(std::string_view text) noexcept {
   if (!text.starts_with("T00:00") && !text.starts_with(" 00:00")) return 0;

@@ -15,6 +15,9 @@ namespace rankscan::replay {
 // With SymbolCase::kUpper, it also removes the dots of the Turkish i, whose upper case depends on the language.
 [[nodiscard]] std::string fold_spelling(std::string_view name, SymbolCase symbol_case);
 
+// ="0012" becomes 0012.
+[[nodiscard]] std::string_view remove_text_formula(std::string_view text) noexcept;
+
 // Removes those that follow a semicolon.
 [[nodiscard]] std::string remove_inner_apostrophes(std::string text);
 

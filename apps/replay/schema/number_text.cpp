@@ -11,10 +11,6 @@ namespace {
 
 constexpr std::size_t kGroupDigitCount = 3;
 
-std::size_t count_leading_digits(std::string_view text) {
-  return std::ranges::find_if_not(text, is_digit) - text.begin();
-}
-
 // Removes the sign of "-5", "−5", "(5)" or "5-". "5.-" means 5.00, and is not among these.
 bool remove_negation(std::string_view& text) {
   constexpr std::string_view kMinusSign = "\u2212";
@@ -36,8 +32,7 @@ bool remove_negation(std::string_view& text) {
 // `text` has no sign. A number with groups begins with a nonzero digit, and has one kind of mark and no exponent.
 ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, int decimals, char separator,
                                       ExcessDigits excess) {
-  const std::array<std::string_view, 6> marks{
-      separator == '.' ? "," : ".", " ", "'", kNoBreakSpace, "\u202F", "\u2019"};
+  const std::array marks = list_group_marks(separator);
   const std::size_t first_group_size = count_leading_digits(text);
   std::string plain = is_negative ? "-" : "";
   if (first_group_size >= 1 && first_group_size <= kGroupDigitCount && text.front() != '0' &&
@@ -55,6 +50,14 @@ ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, i
 }
 
 }  // namespace
+
+std::array<std::string_view, 6> list_group_marks(char separator) noexcept {
+  return {separator == '.' ? "," : ".", " ", "'", kNoBreakSpace, "\u202F", "\u2019"};
+}
+
+std::size_t count_leading_digits(std::string_view text) noexcept {
+  return std::ranges::find_if_not(text, is_digit) - text.begin();
+}
 
 ParsedNumber parse_number(std::string_view text, int decimals, char separator, ExcessDigits excess) {
   // The sign may be on either side of the currency, as in "-$5" and "$-5".

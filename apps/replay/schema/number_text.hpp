@@ -29,6 +29,10 @@ struct ParsedNumber {
   Currency currency;
 };
 
+// Those that may separate the groups of digits in a number with the decimal separator `separator`.
+[[nodiscard]] std::array<std::string_view, 6> list_group_marks(char separator) noexcept;
+[[nodiscard]] std::size_t count_leading_digits(std::string_view text) noexcept;
+
 // An ambiguous number is read with `separator`, and any other with the separator that it fits.
 [[nodiscard]] ParsedNumber parse_number(std::string_view text, int decimals, char separator,
                                         ExcessDigits excess = ExcessDigits::kRefuse);

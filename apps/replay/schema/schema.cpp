@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/field_codec.hpp"
+#include "replay/hash.hpp"
 #include "replay/input/option_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/time_text.hpp"
@@ -85,6 +87,13 @@ ColumnDeclaration& Schema::declare_column(std::string_view name, Role role) {
   column.is_optional = is_passive && (column.is_optional || column.roles.empty());
   column.roles.insert(role);
   return column;
+}
+
+std::uint64_t hash_schema(const Schema& schema) {
+  const std::vector<std::byte> bytes = encode_fields(schema);
+  const std::vector<std::byte> unit_bytes = encode_fields(schema.column_units);  // They end `bytes`.
+  const std::uint64_t hash = hash_bytes(Bytes(bytes).first(bytes.size() - unit_bytes.size()));
+  return schema.column_units.empty() ? hash : hash_bytes(unit_bytes, hash);
 }
 
 void check_schema(const Schema& schema) {

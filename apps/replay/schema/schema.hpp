@@ -212,13 +212,13 @@ struct Schema {
 
   std::vector<ColumnUnit> column_units;
 
-  // Stored runs have the hash of these bytes, so TradeInput encodes `column_units`, the only other member, itself.
   static auto get_fields(auto& self) {
     return std::tie(self.columns, self.side_codes, self.filters, self.symbol, self.date, self.multiplier,
                     self.has_signed_quantities, self.has_opposite_cancellations, self.reinstates_cancelled_trades,
                     self.has_single_owner, self.merges_by_time, self.allows_missing_line_end, self.symbol_case,
                     self.row_order, self.duplicate_policy, self.delimiter, self.decimal_separator, self.escape,
-                    self.date_layout, self.header_line, self.comment_prefix, self.null_markers, self.trailer);
+                    self.date_layout, self.header_line, self.comment_prefix, self.null_markers, self.trailer,
+                    self.column_units);
   }
 
   [[nodiscard]] bool declares_role(Role role) const noexcept;
@@ -232,6 +232,9 @@ struct Schema {
   // Adds `role` to the column `name`, which is declared first if necessary.
   ColumnDeclaration& declare_column(std::string_view name, Role role);
 };
+
+// Stored runs have this hash of Schema::get_fields, so a new field must not change it while it has its default value.
+[[nodiscard]] std::uint64_t hash_schema(const Schema& schema);
 
 // Throws InputError if the declarations contradict each other, whatever the files are.
 void check_schema(const Schema& schema);

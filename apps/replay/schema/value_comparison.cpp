@@ -8,6 +8,7 @@
 #include "replay/input/text.hpp"
 #include "replay/schema/currency.hpp"
 #include "replay/schema/name_spelling.hpp"
+#include "replay/schema/number_text.hpp"
 #include "replay/schema/time_relation.hpp"
 #include "replay/schema/time_text.hpp"
 #include "replay/schema/vocabulary.hpp"
@@ -26,11 +27,10 @@ struct LongNumber {
 
 // Removes a mark that precedes a group of digits. India's have two.
 bool remove_group_mark(std::string_view& text, char separator) {
-  for (const std::string_view mark : std::initializer_list<std::string_view>{separator == '.' ? "," : ".", " ", "'",
-                                                                             kNoBreakSpace, "\u202F", "\u2019"}) {
+  for (const std::string_view mark : list_group_marks(separator)) {
     if (!text.starts_with(mark)) continue;
     const std::string_view rest = text.substr(mark.size());
-    const auto digit_count = std::ranges::find_if_not(rest, is_digit) - rest.begin();
+    const std::size_t digit_count = count_leading_digits(rest);
     if (digit_count != 3 && !(digit_count == 2 && rest.substr(2).starts_with(mark))) return false;
     text = rest;
     return true;
@@ -40,7 +40,7 @@ bool remove_group_mark(std::string_view& text, char separator) {
 
 std::optional<LongNumber> parse_long_number(std::string_view text, char separator) {
   // A spreadsheet keeps leading zeros as '0012 or ="0012".
-  if (text.size() > 3 && text.starts_with("=\"") && text.ends_with('"')) text = text.substr(2, text.size() - 3);
+  text = remove_text_formula(text);
   text.remove_prefix(text.starts_with('\'') ? 1 : 0);
   LongNumber number{text.starts_with('-')};
   text.remove_prefix(number.is_negative || text.starts_with('+') ? 1 : 0);

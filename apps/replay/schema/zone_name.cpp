@@ -44,8 +44,6 @@ constexpr auto kTimeWords =
     std::to_array<std::string_view>({"TIMESTAMP", "DATETIME", "TIME", "DATE", "时间", "時間", "時刻", "시간"});
 
 bool is_word_byte(char byte) { return is_letter(byte) || !is_ascii({&byte, 1}); }
-bool is_lower_case(char byte) { return to_upper(byte) != byte; }
-
 struct Word {
   std::string_view text;
   std::size_t offset = 0;

@@ -54,12 +54,9 @@ def _clear_equal_non_finite_values(first: NDArray[Any], second: NDArray[Any]) ->
         first[is_equal] = second[is_equal] = 0
 
 
-def compare_states(are_close: Callable[[NDArray[Any], NDArray[Any]], ArrayLike], expected: NDArray[Any],
-                   actual: NDArray[Any]) -> ArrayLike:
-    """Return the flags of are_close. A NaN or infinity that both states have at one index is no difference."""
-    flags = are_close(expected.copy(), actual.copy())
-    if np.asarray(flags, bool).all():
-        return flags
+def compare_finite_values(are_close: Callable[[NDArray[Any], NDArray[Any]], ArrayLike], expected: NDArray[Any],
+                          actual: NDArray[Any]) -> ArrayLike:
+    """Return the flags of are_close, after setting each NaN or infinity that both states have at one index to 0."""
     _clear_equal_non_finite_values(expected, actual)
     return are_close(expected, actual)
 

@@ -152,13 +152,20 @@ class LoopRun {
   std::optional<std::size_t> find_distant_element(std::span<const std::byte> expected,
                                                   std::span<const std::byte> actual) {
     return program_.run_with_gil(kNoStep, [&]() -> std::optional<std::size_t> {
-      const py::array_t<bool, py::array::c_style | py::array::forcecast> array(
-          call_python(py::module_::import("rankscan._step_loop").attr("compare_states"), are_close_,
-                      program_.copy_vector(expected), program_.copy_vector(actual)));
-      const std::span flags(array.data(), static_cast<std::size_t>(array.size()));
-      const auto index = static_cast<std::size_t>(std::ranges::find(flags, false) - flags.begin());
-      if (index == flags.size()) return std::nullopt;
-      return index * (expected.size() / view_.element_bytes) / flags.size();
+      // are_close may modify its arguments, so each call gets its own copies.
+      const auto find_element = [&](const auto&... callables) -> std::optional<std::size_t> {
+        const py::array_t<bool, py::array::c_style | py::array::forcecast> array(
+            call_python(callables..., program_.copy_vector(expected), program_.copy_vector(actual)));
+        const std::span flags(array.data(), static_cast<std::size_t>(array.size()));
+        const auto index = static_cast<std::size_t>(std::ranges::find(flags, false) - flags.begin());
+        if (index == flags.size()) return std::nullopt;
+        return index * (expected.size() / view_.element_bytes) / flags.size();
+      };
+      if (!find_element(are_close_)) return std::nullopt;
+      if (!compare_finite_values_) {
+        compare_finite_values_ = py::module_::import("rankscan._step_loop").attr("compare_finite_values");
+      }
+      return find_element(compare_finite_values_, are_close_);
     });
   }
 
@@ -179,6 +186,7 @@ class LoopRun {
   std::optional<SparseArrayProgram> sparse_program_;
   py::object operation_;
   py::object are_close_;
+  py::object compare_finite_values_;  // Null until are_close_ has found a difference.
   py::object is_stop_requested_;
   py::object on_start_;
   py::object on_progress_;

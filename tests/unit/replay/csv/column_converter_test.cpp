@@ -289,6 +289,15 @@ TEST(ColumnConverterTest, LeavesEachRowThatResemblesTheUsualOneToTheRowConverter
   }
 }
 
+TEST(ColumnConverterTest, AcceptsAnotherSpellingOfADirectorysValue) {
+  std::string text = "account,symbol,side,quantity,price\n";
+  for (int row = 0; row < 4000; ++row) text += "007,A,buy,1,2\n";
+  text += "8,A,buy,1,2\n";
+  const Conversion conversion = convert_text(text, csv::detect_layout(text, "account=7/a.csv", {}), {}, false);
+  EXPECT_GT(conversion.accepted_row_count, 3000);
+  EXPECT_THAT(conversion.result.error, testing::ContainsRegex("line 4002: .*the name of the file's directory"));
+}
+
 TEST(ColumnConverterTest, GivesTheRowsTheStateAndTheErrorOfSingleRows) {
   const char* const count_text = std::getenv("RANKSCAN_FEED_COUNT");
   const std::size_t feed_count = count_text == nullptr ? 1000 : std::stoul(count_text);
