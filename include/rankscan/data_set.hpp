@@ -80,7 +80,8 @@ struct CellRange {
 struct DataSetReaderOptions {
   // The partitions that the reader visits in each step. It sizes the buffers, and restricts nothing.
   std::uint64_t partition_count = 1;
-  std::stop_token stop_token{};  // Ends the wait of read() with Error(kInterrupted). In a task, pass the task's.
+  // Ends the wait of a read with Error(kInterrupted). On a task's thread, that task's token does so too.
+  std::stop_token stop_token{};
   // All ranks read their own partitions at one pace, as in a step loop. One rank of each host then reads ahead for all.
   bool is_lockstep = false;
   // read() will get all of these from its first step on, step by step. It then loads adjacent partitions together, each

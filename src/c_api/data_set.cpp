@@ -22,11 +22,6 @@ struct rankscan_data_set_reader {
 namespace rankscan::c_api {
 namespace {
 
-constexpr std::chrono::milliseconds kStopPollInterval{20};
-
-// Of the latest task of this thread. The program may have created its reader outside that task.
-thread_local std::stop_token task_stop_token;
-
 // The result refers to `options`.
 DataSetOptions convert_data_set_options(const rankscan_data_set_options& options) {
   require_pointer(options.directory != nullptr, "options->directory");
@@ -64,7 +59,6 @@ class TaskError final : public std::system_error {
 
 void run_task(const rankscan_data_set_options& options, DataSetWriter& writer) {
   rankscan_data_set_writer handle{writer, nullptr};
-  task_stop_token = writer.get_context().stop_token;
   errno = 0;
   const char* error_message = options.write_task(options.context, writer.get_context().task_index, &handle);
   const int error_number = errno;
@@ -162,13 +156,9 @@ rankscan_code rankscan_read_cell(rankscan_data_set_reader* reader, uint64_t step
   return invoke_guarded([&] {
     dereference_argument(bytes, "bytes") = nullptr;
     dereference_argument(byte_count, "byte_count") = 0;
-    DataSetReader& source = dereference_handle(reader, "reader").reader;
-    std::optional<std::span<const std::byte>> cell;
-    while (!(cell = source.try_read(step, partition, kStopPollInterval))) {
-      if (task_stop_token.stop_requested()) return Status(StatusCode::kInterrupted, "a read of a data set was stopped");
-    }
-    *bytes = cell->data();
-    *byte_count = cell->size();
+    const std::span<const std::byte> cell = dereference_handle(reader, "reader").reader.read(step, partition);
+    *bytes = cell.data();
+    *byte_count = cell.size();
     return Status();
   });
 }

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "input/linked_stop_source.hpp"
+#include "input/task_stop_token.hpp"
+
 namespace rankscan::input {
 namespace {
 
@@ -40,7 +43,7 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
   if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan(), HostReadAhead::Scope::kRunning);
   CellRange cells = options.scanned_cells;
   cells.end_partition = std::min(cells.end_partition, set_->get_record()->definition.partition_count);
-  if (cells.first_partition < cells.end_partition) scanner_.emplace(*set_, cells, user_stop_token_);
+  if (cells.first_partition < cells.end_partition) scanner_.emplace(*set_, cells);
 }
 
 CellReader::~CellReader() { stop_source_.request_stop(); }
@@ -80,7 +83,8 @@ void CellReader::throw_if_removed() const {
 Bytes CellReader::scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const {
   if (const std::optional<Bytes> cell = scanner.find_cell(step, partition)) return *cell;
   throw_if_removed();
-  if (!scanner.load_window(step, partition)) throw_stopped();
+  const LinkedStopSource stop_source(user_stop_token_, get_task_stop_token());
+  if (!scanner.load_window(step, partition, stop_source.get_token())) throw_stopped();
   return scanner.find_cell(step, partition).value();
 }
 
@@ -136,7 +140,7 @@ void CellReader::start_load(Slot& slot, std::uint64_t partition, std::size_t blo
 bool CellReader::wait_for_load(Slot& slot, std::chrono::steady_clock::time_point deadline) {
   while (slot.result.wait_until(std::min(deadline, std::chrono::steady_clock::now() + kStopPollInterval)) !=
          std::future_status::ready) {
-    if (user_stop_token_.stop_requested()) throw_stopped();
+    if (user_stop_token_.stop_requested() || get_task_stop_token().stop_requested()) throw_stopped();
     if (std::chrono::steady_clock::now() >= deadline) return false;
   }
   try {

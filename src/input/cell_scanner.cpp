@@ -18,11 +18,8 @@ std::uint64_t choose_block_bytes(const CellRange& cells) {
 
 }  // namespace
 
-CellScanner::CellScanner(const DataSetState& set, const CellRange& cells, std::stop_token stop_token)
-    : cells_(cells),
-      stop_token_(std::move(stop_token)),
-      loader_(set, choose_block_bytes(cells)),
-      buffers_(loader_.create_buffers()) {}
+CellScanner::CellScanner(const DataSetState& set, const CellRange& cells)
+    : cells_(cells), loader_(set, choose_block_bytes(cells)), buffers_(loader_.create_buffers()) {}
 
 std::optional<Bytes> CellScanner::find_cell(std::uint64_t step, std::uint64_t partition) const noexcept {
   for (const auto& [steps, partitions, blocks] : windows_) {
@@ -33,7 +30,7 @@ std::optional<Bytes> CellScanner::find_cell(std::uint64_t step, std::uint64_t pa
   return std::nullopt;
 }
 
-bool CellScanner::load_window(std::uint64_t step, std::uint64_t partition) {
+bool CellScanner::load_window(std::uint64_t step, std::uint64_t partition, const std::stop_token& stop_token) {
   const BlockPlan& plan = loader_.get_plan();
   const StepRange steps{step, std::min(cells_.end_step, plan.get_steps(plan.find_block(step)).end)};
   PartitionRange partitions{cells_.first_partition, cells_.end_partition};
@@ -44,7 +41,7 @@ bool CellScanner::load_window(std::uint64_t step, std::uint64_t partition) {
   std::swap(windows_[0], windows_[1]);
   Window& window = windows_[0];
   window.steps = {};
-  if (!loader_.load_partitions(partitions, steps, buffers_, stop_token_, window.blocks)) return false;
+  if (!loader_.load_partitions(partitions, steps, buffers_, stop_token, window.blocks)) return false;
   window.steps = steps;
   window.partitions = partitions;
   return true;

@@ -11,7 +11,7 @@ namespace rankscan::input {
 class CellScanner {
  public:
   // `cells` is not empty, and within the set.
-  CellScanner(const DataSetState& set, const CellRange& cells, std::stop_token stop_token);
+  CellScanner(const DataSetState& set, const CellRange& cells);
 
   [[nodiscard]] bool has_cell(std::uint64_t step, std::uint64_t partition) const noexcept {
     return step < cells_.end_step && cells_.first_partition <= partition && partition < cells_.end_partition;
@@ -20,7 +20,7 @@ class CellScanner {
   [[nodiscard]] std::optional<Bytes> find_cell(std::uint64_t step, std::uint64_t partition) const noexcept;
   // Loads the cell with those that follow it. Requires has_cell. Returns false after a stop request, and throws what
   // BlockLoader::load_from_any_host does.
-  [[nodiscard]] bool load_window(std::uint64_t step, std::uint64_t partition);
+  [[nodiscard]] bool load_window(std::uint64_t step, std::uint64_t partition, const std::stop_token& stop_token);
 
  private:
   struct Window {
@@ -30,7 +30,6 @@ class CellScanner {
   };
 
   CellRange cells_;
-  std::stop_token stop_token_;
   BlockLoader loader_;
   LoadBuffers buffers_;
   std::array<Window, 2> windows_;  // The latest, and the previous one for a reader that goes back a little.

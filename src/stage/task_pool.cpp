@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "input/host_thread.hpp"
+#include "input/task_stop_token.hpp"
 #include "loop/exception_status.hpp"
 #include "rankscan/recovery.hpp"
 
@@ -162,6 +163,7 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
   TaskOutcome outcome{task_index};
   Status failure;
   bool has_disk_error = false;
+  input::get_task_stop_token() = stop_token;
   try {
     outcome.result = run_task_({task_index, thread_index, thread_count_, stop_token});
   } catch (const RecoveryRequest& request) {

@@ -14,9 +14,6 @@ namespace {
 
 using namespace pybind11::literals;
 
-// Of the latest task of this thread.
-thread_local std::stop_token task_stop_token;
-
 // rankscan.DataSet.
 class SharedDataSet {
  public:
@@ -40,9 +37,7 @@ class SharedDataSet {
       if (!state_->reader) state_->reader.emplace(data_set.make_reader());
       std::optional<std::span<const std::byte>> bytes;
       while (!(bytes = state_->reader->try_read(step, partition, kSignalCheckInterval))) {
-        if (task_stop_token.stop_requested() || !state_->check_signals()) {
-          return Status(StatusCode::kInterrupted, "a read of a data set was stopped");
-        }
+        if (!state_->check_signals()) return Status(StatusCode::kInterrupted, "a read of a data set was stopped");
       }
       cell.assign(reinterpret_cast<const char*>(bytes->data()), bytes->size());
       return Status();
@@ -156,7 +151,6 @@ SharedDataSet write_tasks(py::handle communicator_object, const py::object& task
     options = convert_data_set_options(arguments);
   });
   const auto run_task = [write_task](DataSetWriter& writer) {
-    task_stop_token = writer.get_context().stop_token;
     call_on_task_thread([&] {
       const py::object object = py::cast(TaskWriter(writer));
       const std::unique_ptr<TaskWriter, decltype([](TaskWriter* open_writer) { open_writer->close(); })> scope(

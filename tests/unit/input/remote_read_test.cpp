@@ -128,6 +128,28 @@ TEST_P(RemoteRead, AScanSwitchesToAnotherCopyWhenAServerFails) {
   EXPECT_GT(other.request_count, 0);
 }
 
+TEST_F(RemoteRead, TheStopOfATaskEndsTheWaitOfAReaderWithoutItsToken) {
+  const TestServer& server = add_host("set", true, Fault::kStall);
+  for (const CellRange scanned_cells : {CellRange(), CellRange{0, 2, kStepCount}}) {
+    DataSetReader reader = make_reader("absent", scanned_cells);
+    StatusCode code = StatusCode::kOk;
+    const auto run_task = [&, request_count = server.request_count.load()](const TaskContext& context) {
+      if (context.task_index == 0) {
+        while (server.request_count == request_count) std::this_thread::sleep_for(1ms);
+        throw std::runtime_error("the first task has failed");
+      }
+      try {
+        reader.read(0, 1);
+      } catch (const Error& error) {
+        code = error.status().code();
+      }
+      return std::vector<std::byte>();
+    };
+    EXPECT_THROW(run_tasks(job_, std::vector<Task>(2), run_task, {.thread_count = 2}), Error);
+    EXPECT_EQ(code, StatusCode::kInterrupted);
+  }
+}
+
 TEST_F(RemoteRead, PrefersALocalCopy) {
   const TestServer& server = add_host("set", true);
   expect_cells(make_reader("set"));
