@@ -50,13 +50,13 @@ class ResourceUse : public HostDirectories {
 
 using KnownIssueResourceUse = ResourceUse;
 
-TEST_F(KnownIssueResourceUse, VerificationReadsTheEventsAtMostTwice) {
+TEST_F(ResourceUse, VerificationReadsTheEventsAtMostTwice) {
   write_file({0}, "trades.csv", make_trades(0, 400'000));
   ASSERT_EQ(run_on_machine("convert trades.csv shards --ranks 256 --steps 40").exit_status, 0);
   const std::uint64_t plain_bytes = measure_command("replay -n 2 --partitions 256 --trades shards").read_bytes;
   const std::uint64_t verified_bytes =
       measure_command("replay -n 2 --partitions 256 --trades shards --verify").read_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(verified_bytes, 3 * plain_bytes), "verified_bytes");
+  EXPECT_LE(verified_bytes, 3 * plain_bytes);
 }
 
 // Both files exceed the limit in line 65,538.
