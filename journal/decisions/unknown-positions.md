@@ -20,8 +20,8 @@ mark or a loop. One enumeration for each epoch replaces the flags for requests, 
 | A subgroup that outlives the job's recovery | Leave it independent. Fail it. Fail it for one thread | For the thread that has recovered at an unknown position. Other threads have not left their positions |
 | A new process and survivors without a successful call | Compare first calls, as before. Count the survivors' recoveries. Compare the processes' first epochs | First epochs, unless the library itself retries the first `run_with_recovery`. Counts differ between survivors if one has missed an epoch, and can be equal after skips |
 
-The first `run_with_recovery` is still trusted to begin where a new process does, but only if
-[its first call is unchanged](../bugs/positions/retries-at-different-calls.md#the-first-block-skipped-its-failed-call).
+The first `run_with_recovery` was at first trusted to begin where a new process does, and
+[no longer is](../bugs/positions/retries-at-different-calls.md#the-first-block-skipped-its-failed-call).
 
 ## The end of `run_with_recovery`
 It returned success when the local attempt returned ([H5](../bugs/positions/outcome-of-run-with-recovery.md)).

@@ -70,14 +70,12 @@ void PositionTracker::record_recovery(bool is_in_loop, bool has_new_process) {
       if (!is_in_loop) origin_.family->unknown_thread = unknown_thread_ = std::this_thread::get_id();
     }
   }
-  // A new process has these counts too. Only the first block's retry can begin where that process does, which
-  // record_first_call() verifies.
+  // A new process has these counts too, but this one may have skipped its failed calls.
   if (call_count_ != 0) {
     position_.flags &= ~ProgramPosition::kAfterFirstFailure;
-  } else if (is_at_start() && (!is_block_retry_ || block_count_ != 0 || origin_.family->has_subgroup)) {
+  } else if (is_at_start()) {
     position_.flags |= ProgramPosition::kAfterFirstFailure;
   }
-  is_before_first_call_ = call_count_ == 0;
   if (!is_in_loop) add_provisional_progress();
   if (permanent_failure_count_ != 0) position_.flags |= ProgramPosition::kAfterPermanentFailure;
   position_.call_count = call_count_;
@@ -89,7 +87,7 @@ void PositionTracker::record_recovery(bool is_in_loop, bool has_new_process) {
   started_sequence_ = uncounted_sequence_ = recovery_sequence_ = 0;
   succeeded_sequence_ = provisional_sequence_ = returned_failure_sequence_ = 0;
   epoch_state_ = EpochState::kRunning;
-  has_failed_call_ = is_block_retry_ = false;
+  has_failed_call_ = false;
   pending_marks_.clear();
   candidate_mark_.reset();
   record_named_position();
@@ -104,18 +102,6 @@ void PositionTracker::add_provisional_progress() {
   const std::array sequences{provisional_sequence_, returned_failure_sequence_};
   provisional_hash_ = XXH3_64bits_withSeed(sequences.data(), sizeof sequences, provisional_hash_);
   position_.flags |= ProgramPosition::kAfterProvisionalValue;
-}
-
-void PositionTracker::record_first_call(std::optional<std::uint64_t> hash) {
-  is_before_first_call_ = false;
-  if (!std::exchange(has_first_call_, true)) {
-    first_call_hash_ = hash;
-  } else if (!hash || hash != first_call_hash_) {
-    has_changed_first_call_ = true;
-  }
-  if (!has_changed_first_call_ || restart_count_ == 0) return;
-  position_.flags |= ProgramPosition::kAfterFirstFailure;
-  update_hash();
 }
 
 // The job's exchanges, and those of the communicator whose position is unknown, are the way to a known one.

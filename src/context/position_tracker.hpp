@@ -49,8 +49,7 @@ struct SubgroupOrigin {
 // After a recovery, a rank's position is known only in two cases:
 //  - The program has got the failure of a call, and so retries that call.
 //  - It has made no call since the latest **named position**: a mark, a loop's entry or end, or the beginning of an
-//  epoch
-//    or of an attempt of run_with_recovery.
+//    epoch or of an attempt of run_with_recovery.
 // Otherwise it may repeat its last call or make the next one, and its position equals no other rank's until all ranks
 // agree on a mark or a loop.
 //
@@ -100,18 +99,10 @@ class PositionTracker {
   void record_provisional_value(std::uint64_t sequence) {
     provisional_sequence_ = std::max(provisional_sequence_, sequence);
   }
-  // True if the next call is the program's first one, or must be a retry of that one.
-  [[nodiscard]] bool needs_first_call() const {
-    return is_before_first_call_ && call_count_ == 0 && !is_in_exchange_ && is_at_start();
-  }
-  // Precedes get_call_position(). A call without a `hash` of its signature and input equals no other.
-  void record_first_call(std::optional<std::uint64_t> hash);
   // This rank stops its work. Its next call fails, but only to inform the other ranks.
   void record_abandonment();
   void record_attempt_start() { record_named_position(); }
   void record_block_end() { ++block_count_; }
-  // The next recovery is followed by another attempt of a run_with_recovery that no call has preceded in its epoch.
-  void record_block_retry() { is_block_retry_ = true; }
   // Requires the outcome of every call of the previous epoch. A loop finds its own position after a recovery.
   void record_recovery(bool is_in_loop, bool has_new_process);
   // The program has called recover(), and not a loop. It may therefore repeat earlier work.
@@ -205,11 +196,6 @@ class PositionTracker {
   EpochState epoch_state_ = EpochState::kRunning;
   bool has_failed_call_ = false;  // In this epoch.
   bool is_in_exchange_ = false;
-  bool is_block_retry_ = false;
-  bool is_before_first_call_ = true;  // Of the process, or of a retry of the first run_with_recovery.
-  bool has_first_call_ = false;
-  bool has_changed_first_call_ = false;  // A retry has begun with another call or input.
-  std::optional<std::uint64_t> first_call_hash_;
   std::thread::id unknown_thread_;  // Set if this communicator has set that of the family.
 
   std::deque<PendingMark> pending_marks_;

@@ -103,8 +103,7 @@ Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signatur
                           lower_parameter->second, lower_rank, upper_parameter->second, upper_rank);
   }
   // A wait inside a call group sends the calls so far.
-  const bool is_group =
-      read_text(first, 0).starts_with(kGroupNamePrefix) || read_text(second, 0).starts_with(kGroupNamePrefix);
+  const bool is_group = first.is_group != 0 || second.is_group != 0;
   const bool may_be_wait = first.is_inserted != second.is_inserted || (is_group && first.position == second.position);
   return {.code = StatusCode::kMismatch,
           .message = std::move(message),

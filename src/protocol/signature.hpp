@@ -13,9 +13,6 @@
 
 namespace rankscan::protocol {
 
-// The beginning of the operator name of a call that fuses those of a call group.
-inline constexpr std::string_view kGroupNamePrefix = "group of ";
-
 // Trivially copyable and without padding, so it is hashed and sent as bytes.
 struct Signature {
   std::uint64_t count = 0;
@@ -30,12 +27,13 @@ struct Signature {
   std::uint8_t is_exact = 1;
   std::uint8_t is_element_wise = 1;
   std::uint8_t is_inserted = 0;        // A barrier that the library inserted.
+  std::uint8_t is_group = 0;           // It fuses the calls of a call group.
   std::uint8_t batch_concurrency = 0;  // 0 unless the call is a batch.
   detail::BatchScope batch_scope = detail::BatchScope::kRanks;
   std::uint8_t has_format = 0;  // Batch::format is set, so messages carry encoded elements.
   detail::BatchPlanning batch_planning{};
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
-  std::array<char, 42> operator_name{};
+  std::array<char, 41> operator_name{};
   ProgramPosition position{};  // Unset in a plan, which serves all positions.
 
   bool operator==(const Signature&) const = default;

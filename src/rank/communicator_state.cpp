@@ -10,7 +10,6 @@
 
 #include "job/stage_imports.hpp"
 #include "protocol/engine/call_group.hpp"
-#include "rank/call_hash.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
@@ -183,10 +182,6 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
                                                      protocol::BatchInput batch) {
-  if (loop_state_.position.needs_first_call() && call.argument_error == nullptr && loop_state_.history->may_restart())
-      [[unlikely]] {
-    loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt);
-  }
   if (may_have_local_input(call)) raise_relocation(Relocation::kForbidden);
   staging_cache_.prepare_buffer(pending.staging, call);
   pending.position = loop_state_.position.get_call_position();
@@ -225,7 +220,7 @@ void CommunicatorState::flush_group() {
     const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
     protocol::PendingCall& pending = allocate_call(fused.get_argument_error_kind());
     group->started_calls.push_back(&pending);
-    start_in_engine(pending, call, {});
+    start_in_engine(pending, call, {.is_group = true});
   }
 }
 

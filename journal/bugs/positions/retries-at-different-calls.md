@@ -21,11 +21,12 @@ continued with row 1, and the new process began with row 0. Release 0.4.0 refuse
 
 | Option | Verdict |
 |---|---|
-| Refuse every restart without `restore_mark` | It closes the gap, but fails programs that retry one call in a block, which the manual of 0.4.0 allows |
-| Trust the attempt only if its first call has the signature and input of the first attempt's | Chosen. It restores `call_hash.cpp`, as a further condition of that one case. It costs one hash of the first call's input in a job that can restart |
+| Trust the attempt only if its first call has the signature and input of the first attempt's | Built first, in `call_hash.cpp`. A skip to an equal call with equal inputs still passed, and no hash can tell it from a retry |
+| Refuse every restart without `restore_mark` | Chosen in the end. The hash and four fields of the tracker are deleted. It fails programs that retry one call in a block, which the manual of 0.4.0 allows; they need one more line |
 
-**Test.** `EqualCallCounts.ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall`. A skip to an equal call with equal inputs on all survivors stays open:
-`KnownIssueEqualCallCounts.ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCallAndMakesAnEqualOne`.
+The rerun of a scan stays three lines: the block, `restore_mark(job)` and the call. Two of the 1,877 tests of calls, loops and membership relied on the exemption.
+
+**Tests.** `EqualCallCounts.ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall`, and the same with `AndMakesAnEqualOne`. SWEEP
 
 ## A long and a short call of a group in different orders
 **Symptom.** One rank started all-reduces of 4,096 and 8 elements in a group, and the others of 8 and 4,096. Each first call was combined with a second one.

@@ -55,10 +55,7 @@ Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch
 class Block {
  public:
   Block(Communicator& communicator, const std::function<void()>& attempt)
-      : communicator_(communicator),
-        state_(detail::get_loop_state(communicator)),
-        attempt_(attempt),
-        is_first_in_epoch_(!state_.position.has_started_call()) {}
+      : communicator_(communicator), state_(detail::get_loop_state(communicator)), attempt_(attempt) {}
 
   // An attempt that has returned is repeated only if another rank repeats its own.
   [[nodiscard]] Status run_attempt() {
@@ -75,7 +72,6 @@ class Block {
 
   // Throws std::runtime_error after too many failures without progress.
   void prepare_retry(const Status& failure) {
-    if (is_first_in_epoch_) state_.position.record_block_retry();
     // A rank that begins the attempt again would wait in a subgroup, where no exchange of positions reaches it.
     has_repeating_rank_ |= failure.cause() == FailureCause::kRecoveryRequested || loop::is_process_lost(failure);
     if (has_used_subgroup_ && has_repeating_rank_) return_epoch_.reset();
@@ -137,7 +133,6 @@ class Block {
   Communicator& communicator_;
   detail::LoopState& state_;
   const std::function<void()>& attempt_;
-  bool is_first_in_epoch_;
   bool has_repeating_rank_ = false;
   bool has_succeeded_ = false;
   bool has_made_call_ = false;                 // In the latest attempt that has returned.

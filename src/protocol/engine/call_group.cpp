@@ -101,7 +101,7 @@ void FusedCall::apply_operators(const void* context, const void* lower, const vo
 }
 
 Call FusedCall::make_call(Commit commit) {
-  name_ = fmt::format("{}{} calls, hash {:016x}", kGroupNamePrefix, members_.size(), signature_hash_);
+  name_ = fmt::format("group of {} calls, hash {:016x}", members_.size(), signature_hash_);
   Collective collective = has_inclusive_prefix_ ? Collective::kInclusiveScan : Collective::kAllReduce;
   if (has_exclusive_prefix_) collective = has_total_ ? Collective::kExclusiveScanWithTotal : Collective::kExclusiveScan;
   return {.collective = collective,

@@ -195,6 +195,7 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
 Signature make_signature(const Call& call, const BatchInput& batch) {
   Signature signature = make_signature(call);
   signature.batch_concurrency = static_cast<std::uint8_t>(batch.concurrency);
+  signature.is_group = batch.is_group ? 1 : 0;
   signature.batch_scope = batch.scope;
   signature.batch_planning = batch.planning;
   signature.has_format = batch.format != nullptr ? 1 : 0;

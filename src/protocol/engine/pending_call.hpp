@@ -46,7 +46,7 @@ inline std::uint64_t count_staging_bytes(const Call& call) {
 struct CallGroup;
 struct PendingCall;
 
-// What distinguishes a batch from a deferred exclusive scan with total.
+// What distinguishes a batch from a deferred exclusive scan with total, and a FusedCall from a program's call.
 struct BatchInput {
   int concurrency = 0;                       // 0 for any other call.
   const InputWriter* write_input = nullptr;  // Replaces Call::input. Valid until the call reaches Goal::kInputWritten.
@@ -54,6 +54,7 @@ struct BatchInput {
   detail::BatchScope scope = detail::BatchScope::kRanks;
   detail::BatchPlanning planning{};
   detail::BatchChain* chain = nullptr;
+  bool is_group = false;
 };
 
 enum class CallStage : std::uint8_t {

@@ -302,6 +302,7 @@ TEST(RequestGroups, ARetryKeepsTheGroupThatEnclosesIt) {
   run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [](Communicator& communicator) {
     communicator.begin_group();
     const Status status = run_with_recovery(communicator, [&] {
+      restore_mark(communicator);
       if (communicator.rank() == 1 && communicator.get_recovery_count() == 0) std::raise(SIGKILL);
       StartedCall first(communicator, {});
       StartedCall second(communicator, {});

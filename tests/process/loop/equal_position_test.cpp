@@ -256,6 +256,17 @@ TEST_F(EqualCallCounts, ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall) {
   });
 }
 
+// The survivors' rows 0 and 1 are equal, so the library gets the same calls as from a block that retries row 0.
+TEST_F(EqualCallCounts, ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCallAndMakesAnEqualOne) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    kill_once(job, 1);
+    const std::array<std::int64_t, 2> rows{};
+    std::size_t next_row = 0;
+    expect_mismatch(run_with_recovery(job, [&] { sum_steps(job, rows.at(next_row++)).throw_if_failed(); }),
+                    "restore_mark()");
+  });
+}
+
 class ProvisionalValues : public EqualCallCounts {
  protected:
   // Starts the deferred scan of step 0. Rank 0 reads its provisional value, and rank 1 waits for report_failure().
@@ -305,19 +316,6 @@ TEST_F(ProvisionalValues, RanksThatGetTheFailureAtOneCallRetryIt) {
 }
 
 using KnownIssueEqualCallCounts = EqualCallCounts;
-
-// The survivors' rows 0 and 1 are equal, so the library gets the same calls as from a block that retries row 0.
-TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCallAndMakesAnEqualOne) {
-  const Records records = run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
-    kill_once(job, 1);
-    const std::array<std::int64_t, 2> rows{};
-    std::size_t next_row = 0;
-    const Status status = run_with_recovery(job, [&] { sum_steps(job, rows.at(next_row++)).throw_if_failed(); });
-    print_record(status.ok() ? "accepted" : "refused");
-  });
-  if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(1).at(0), "refused"), "accepted");
-}
 
 // The new process has omitted the loop that its predecessor has recorded as finished, and calls the next one. The
 // library gets the same calls as from a program whose only loop must repeat on_finish.

@@ -234,11 +234,10 @@ TEST_F(Marks, TheTypeOfTheStateIsCompared) {
 
 TEST_F(Marks, RanksAtOnePositionRetryTheirCallWithoutMarks) {
   run_on_ranks(kLaunch, [&](Communicator& job) {
-    bool must_request_recovery = job.rank() == 1;
     for (std::uint64_t step = 0; step < kStepCount; ++step) {
+      bool must_request_recovery = (step == 0 && job.rank() == 2) || (step == 3 && job.rank() == 1);
       run_with_recovery(job, [&] {
-        if (step == 0) kill_once(job, 2);
-        if (step == 3 && std::exchange(must_request_recovery, false)) throw RecoveryRequest("injected");
+        if (std::exchange(must_request_recovery, false)) throw RecoveryRequest("injected");
         scan_step(job, step);
       }).throw_if_failed();
     }

@@ -3,7 +3,6 @@
 set(rank_directory ${PROJECT_SOURCE_DIR}/src/rank)
 add_library(rankscan_loop_simulation OBJECT loop_simulation.cpp position_simulation.cpp simulated_rank.cpp
                                             ${rank_directory}/communicator.cpp
-                                            ${rank_directory}/call_hash.cpp
                                             ${rank_directory}/communicator_state.cpp ${rank_directory}/lane.cpp
                                             ${rank_directory}/request.cpp)
 target_include_directories(rankscan_loop_simulation BEFORE PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
