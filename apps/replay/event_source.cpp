@@ -94,8 +94,11 @@ std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState
     rows[book].name = books_.get_name(book);
     rows[book].state = states[book];
   }
-  for (const auto& [book, history] : load_input_history(reader_->read_metadata()).books) {
-    merge_book_history(rows[renumbering_.renumber_book(book)], history);
+  const InputMetadata metadata = reader_->read_metadata();
+  for (const auto& [book, history] : load_input_history(metadata).books) {
+    BookRow& row = rows[renumbering_.renumber_book(book)];
+    merge_book_history(row, history);
+    if (is_of_release_0_4(metadata) && history.last_event_hash != 0) assume_final_settlement(row);
   }
   return rows;
 }

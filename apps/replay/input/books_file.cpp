@@ -224,6 +224,7 @@ class BookTableParser {
         book.last_position_event_time = parse_position_time(row, book.last_time);
         book.last_event_hash = parse_hash(row, kLastEventColumn, get_value(row, kLastEventColumn));
         book.last_trade_hash = parse_trade_hash(row, book.last_event_hash);
+        if (!fields_[kLastTradeColumn] && book.last_event_hash != 0) assume_final_settlement(book);
         book.reversal_ids = parse_reversal_ids(row);
         books.push_back(std::move(book));
       } catch (const InputError& error) {
@@ -463,6 +464,11 @@ std::vector<BookRow> read_books_file(const std::filesystem::path& path, const Bo
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
+}
+
+void assume_final_settlement(BookRow& book) noexcept {
+  if (book.last_position_event_time == kUntimedEventMark) return;
+  book.last_position_event_time = has_date(book.last_time) ? book.last_time : kUnknownHistoryMark;
 }
 
 void adopt_composed_names(std::span<BookRow> books, std::span<const std::string> input_names) {

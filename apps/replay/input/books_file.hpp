@@ -33,6 +33,9 @@ struct BooksFileOptions {
 [[nodiscard]] std::vector<BookRow> read_books_file(const std::filesystem::path& path,
                                                    const BooksFileOptions& options = {});
 
+// Release 0.4.0 has not recorded fee settlements, so any event that it has closed or converted may have been one.
+void assume_final_settlement(BookRow& book) noexcept;
+
 // Renames each book whose name `input_names` has only in the Unicode form NFC, which the reader of trades produces.
 void adopt_composed_names(std::span<BookRow> books, std::span<const std::string> input_names);
 

@@ -13,6 +13,7 @@
 #include "replay/input/text.hpp"
 #include "replay/migration/legacy_shards.hpp"
 #include "replay/migration/legacy_trade_file.hpp"
+#include "replay/reconciliation/input_history.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
@@ -167,6 +168,7 @@ EventSummary check_stored_input(const TradeInput& input) {
         "name accounts, and the events cannot show that; convert the CSV files again",
         path));
   }
+  if (is_of_release_0_4(reader->read_metadata())) input.on_notice(describe_release_0_4_input(path));
   return summary;
 }
 

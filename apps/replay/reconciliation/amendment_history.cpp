@@ -14,6 +14,8 @@ namespace {
 // The two lowest bits of a reversal's id. Only times of one form have comparable seconds.
 enum class OriginalTimeForm : std::uint8_t { kNone, kDate, kLocal, kUtc };
 constexpr std::uint32_t kFormMask = 3;
+// The bits of the low half that do not depend on the key.
+constexpr std::uint32_t kValueMask = 0xfff0'0000;
 
 OriginalTimeForm get_time_form(const EventTime& time) {
   if (!has_date(time)) return OriginalTimeForm::kNone;
@@ -21,10 +23,15 @@ OriginalTimeForm get_time_form(const EventTime& time) {
   return time.base == TimeBase::kUtc ? OriginalTimeForm::kUtc : OriginalTimeForm::kLocal;
 }
 
-// A reversal that is sent again may have another time of its own, and state less or more of its trade's time.
+// A reversal that is sent again may have another time of its own, and state less or more of its trade's time. One that
+// names its trade by the key of a correction shows that only by the values and the second of the trade.
 bool may_be_same_reversal(std::uint64_t left_id, std::uint64_t right_id) {
-  if (static_cast<std::uint32_t>(left_id ^ right_id) > kFormMask) return false;
+  const std::uint64_t difference = left_id ^ right_id;
   const auto left_form = static_cast<OriginalTimeForm>(left_id & kFormMask);
+  if (static_cast<std::uint32_t>(difference) > kFormMask) {
+    return left_form >= OriginalTimeForm::kLocal && difference >> 32U == 0 &&
+           (difference & (kValueMask | kFormMask)) == 0;
+  }
   const auto right_form = static_cast<OriginalTimeForm>(right_id & kFormMask);
   if (left_form == OriginalTimeForm::kNone || right_form == OriginalTimeForm::kNone) return true;
   const std::uint64_t distance_s = (std::max(left_id, right_id) >> 32U) - (std::min(left_id, right_id) >> 32U);
@@ -38,7 +45,8 @@ std::uint64_t make_reversal_id(const Event& trade, const Amendment& reversal, co
   const std::int64_t keyless_seconds =
       reversal.referenced_key.empty() ? reversal.original_time.nanoseconds / kSecondNs : 0;
   const std::uint64_t seed = hash_object(std::array{trade.quantity, trade.price, keyless_seconds});
-  const auto hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(reversal.referenced_key)), seed));
+  const std::uint64_t key_hash = hash_bytes(std::as_bytes(std::span(reversal.referenced_key)), seed);
+  const auto hash = static_cast<std::uint32_t>((seed & kValueMask) | (key_hash & ~kValueMask));
   const EventTime& time = has_date(reversal.original_time) ? reversal.original_time : row_time;
   const auto seconds = static_cast<std::uint64_t>(
       std::clamp<std::int64_t>(has_date(time) ? time.nanoseconds / kSecondNs : 0, 0, UINT32_MAX));

@@ -13,7 +13,7 @@
 
 namespace rankscan::replay {
 
-// Identifies a reversal in BookRow::reversal_ids. The low half is a hash of its trade's key and values, with the form
+// Identifies a reversal in BookRow::reversal_ids. The low half has hashes of its trade's values and key, with the form
 // of the trade's time. The high half is that time, or else `row_time`, in seconds, so that the greatest ids are those
 // of the latest trades.
 [[nodiscard]] std::uint64_t make_reversal_id(const Event& trade, const Amendment& reversal, const EventTime& row_time);

@@ -21,10 +21,14 @@ void EventSearch::add_last_events(std::uint32_t book, const BookRow& opening) {
   searched.last_time = opening.last_time;
 }
 
-bool EventSearch::may_repeat_event(std::span<const Event> events) const {
+bool EventSearch::is_refused_settlement(const Event& event) const {
+  return event.kind == EventKind::kFeeSettlement && books_[event.book].refuses_settlement;
+}
+
+bool EventSearch::may_have_searched_event(std::span<const Event> events) const {
   return std::ranges::any_of(events, [&](const Event& event) {
     const SearchedBook& book = books_[event.book];
-    return book.last_event_hash != 0 ||
+    return book.last_event_hash != 0 || is_refused_settlement(event) ||
            (book.last_trade_hash != 0 && hash_trade_values(event) == book.last_trade_hash >> 32U);
   });
 }
@@ -38,10 +42,10 @@ void EventSearch::check_events(EventReader& reader, EventRange range) const {
     reader.copy_batches(
         {std::max(begin, range.begin), std::min(begin + kWindowEventCount, range.end)},
         [&](const EventBatch& batch) {
-          check_last_events(batch);
+          check_single_events(batch);
           if (message.empty()) message = describe_repeated_trade(batch);
         },
-        [&](std::span<const Event> events) { return may_repeat_event(events); });
+        [&](std::span<const Event> events) { return may_have_searched_event(events); });
     if (message.empty()) continue;
     std::vector<KeyMatch> matches(books_.size());
     reader.copy_batches({begin - std::min(begin, kWindowEventCount),
@@ -51,8 +55,13 @@ void EventSearch::check_events(EventReader& reader, EventRange range) const {
   }
 }
 
-void EventSearch::check_last_events(const EventBatch& batch) const {
+void EventSearch::check_single_events(const EventBatch& batch) const {
   for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    if (is_refused_settlement(batch.events[index])) {
+      throw InputError(describe_event(batch, index,
+                                      "a reversal in {} may follow this fee settlement, which release 0.4.0 has not "
+                                      "checked; convert the trade files again"));
+    }
     if (books_[batch.events[index].book].last_event_hash != 0 && is_last_event(batch, index)) {
       throw InputError(describe_event(
           batch, index,

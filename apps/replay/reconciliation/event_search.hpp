@@ -26,6 +26,8 @@ class EventSearch {
   void add_last_trade(std::uint32_t book, const BookRow& opening) {
     books_[book].last_trade_hash = opening.last_trade_hash;
   }
+  // For a book with a reversal, in an input whose history does not show its settlements.
+  void add_fee_settlements(std::uint32_t book) { books_[book].refuses_settlement = true; }
 
   // Throws InputError. It may also read events near `range`.
   void check_events(EventReader& reader, EventRange range) const;
@@ -37,13 +39,15 @@ class EventSearch {
     std::uint64_t last_event_hash = 0;
     std::uint64_t name_hash = 0;
     EventTime last_time;
+    bool refuses_settlement = false;
   };
 
   // How the key of a book's last trade returns. A later enumerator replaces an earlier one.
   enum class KeyMatch : std::uint8_t { kNone, kOtherValues, kEqualValues };
 
-  [[nodiscard]] bool may_repeat_event(std::span<const Event> events) const;
-  void check_last_events(const EventBatch& batch) const;
+  [[nodiscard]] bool may_have_searched_event(std::span<const Event> events) const;
+  [[nodiscard]] bool is_refused_settlement(const Event& event) const;
+  void check_single_events(const EventBatch& batch) const;
   [[nodiscard]] KeyMatch match_last_trade(const EventBatch& batch, std::size_t index) const;
   // Returns the error message for the first event that equals its book's last trade, or an empty string.
   [[nodiscard]] std::string describe_repeated_trade(const EventBatch& batch) const;

@@ -115,6 +115,17 @@ InputHistory load_input_history(const InputMetadata& metadata) {
   return history;
 }
 
+bool is_of_release_0_4(const InputMetadata& metadata) {
+  return metadata.attachments.contains(kBaseAttachmentName) && !metadata.attachments.contains(kAddedAttachmentName);
+}
+
+std::string describe_release_0_4_input(std::string_view name) {
+  return fmt::format(
+      "warning: release 0.4.0 has converted {}. Its reader had errors that the events cannot show, which CHANGELOG.md "
+      "lists; to rule them out, use the trade files with a new output directory",
+      name);
+}
+
 std::string describe_source_row(const SourceRow& source, std::span<const std::string> source_files) {
   const std::string file = source.file_index < source_files.size() ? source_files[source.file_index] : "the input";
   return source.line == 0 ? file : fmt::format("{}: line {}", file, source.line);

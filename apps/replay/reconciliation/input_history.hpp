@@ -55,6 +55,11 @@ void store_input_history(const InputHistory& history, InputMetadata& metadata);
 // For an input without those attachments, it has only what metadata.books states. Throws InputError.
 [[nodiscard]] InputHistory load_input_history(const InputMetadata& metadata);
 
+// Whether release 0.4.0 has converted the input. Its histories lack fee settlements and amendments.
+[[nodiscard]] bool is_of_release_0_4(const InputMetadata& metadata);
+// A warning for such an input. `name` is its path.
+[[nodiscard]] std::string describe_release_0_4_input(std::string_view name);
+
 // For messages: "day.csv: line 7".
 [[nodiscard]] std::string describe_source_row(const SourceRow& source, std::span<const std::string> source_files);
 

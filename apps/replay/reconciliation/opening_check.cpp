@@ -117,6 +117,7 @@ class OpeningChecker {
 
   void check_continuation(std::uint32_t book, const BookHistory& history) {
     const BookRow* const row = opening_rows_[book];
+    if (history.reversals && is_of_release_0_4(input_)) get_search().add_fee_settlements(book);
     if (row == nullptr) return check_new_book(book, history);
     const bool has_dates = has_date(row->last_time) && has_date(history.times.first);
     const bool checks_order = has_dates && schema_.row_order != RowOrder::kFile;
@@ -183,6 +184,12 @@ class OpeningChecker {
         earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book], "the opening books", {});
     if (conflict != BookConflict::kReversal) throw InputError(message);
     const SourceRow& source = history.reversals.value().source;
+    if (earlier.last_trade_hash == kUnknownTradeHash) {
+      refuse_row(source, message +
+                             ". Release 0.4.0 has not recorded fee settlements, so any event that it has closed may be "
+                             "one. If none has followed that trade, add the column last_trade, with the value unknown, "
+                             "to the closing file of that release, and continue from that file");
+    }
     if (earlier.last_position_event_time == kUnknownHistoryMark) {
       refuse_row(source, fmt::format("the reversal of a trade in {} may follow a split, dividend, financing event, "
                                      "close-out or fee settlement, because the opening books do not state the time of "
@@ -191,8 +198,8 @@ class OpeningChecker {
                                      describe_input_book(book)));
     }
     refuse_row(source, message +
-                           ". If the book began in a file without last_position_time and has had no such event, "
-                           "empty that field");
+                           ". If the book began in a file without last_position_time, or in one of release 0.4.0, "
+                           "and has had no such event, empty that field");
   }
 
   // A trade that the input removes or moves to another book must not be in the opening book, and one that it reverses
@@ -233,11 +240,13 @@ class OpeningChecker {
   void check_repeated_reversals(std::uint32_t book, const AmendmentHistory& amendments) const {
     const std::vector<std::uint64_t>& opening_ids = opening_rows_[book]->reversal_ids;
     if (const BookedReversal* const reversal = amendments.find_repeated_reversal(opening_ids)) {
-      refuse_row(reversal->source,
-                 fmt::format("{} already has the reversal of a trade with this key and these values, so it would be "
-                             "applied twice; remove the row. If it reverses another trade, declare that trade's time "
-                             "with the role original-time, or pass --duplicates keep",
-                             describe_input_book(book)));
+      refuse_row(
+          reversal->source,
+          fmt::format(
+              "{} already has the reversal of a trade with these values and this key or original time, so it may be "
+              "applied twice; remove the row. If it reverses another trade, declare that trade's time "
+              "with the role original-time, or pass --duplicates keep",
+              describe_input_book(book)));
     }
     if (schema_.row_order != RowOrder::kFile && amendments.may_repeat_unlisted_reversal(opening_ids)) {
       refuse_row(amendments.least_untimed_reversal.value().source,

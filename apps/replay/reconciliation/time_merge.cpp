@@ -22,19 +22,32 @@ bool are_comparable(const EventTime& left, const EventTime& right) noexcept {
          left.is_date() == right.is_date() && !left.is_ambiguous() && !right.is_ambiguous();
 }
 
-// Calls visit(rows, row, key, replacement) for each final event.
+// Calls visit(rows, row, key, replacement, is_event) for each final event, and for each reversal with a time that has
+// become none. Such a reversal counts for the hashes of its book, as it would if its trade were of an earlier night.
 template <typename Visitor>
 void visit_final_rows(const EditedBlock& block, const Visitor& visit) {
   for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
     const PackedBatch rows = block.rows.load_batch(batch);
     const FinalRows selected = select_final_rows(block, batch, rows);
+    const auto visit_row = [&](std::uint32_t row, const Row* replacement, bool is_event) {
+      const MergeKey key{rows.get_time(row).nanoseconds, block.rows.get_entry().rows.begin + batch.first_row + row};
+      visit(rows, row, key, replacement, is_event);
+    };
+    auto special = selected.special_rows.begin();
+    const auto visit_reversals_before = [&](std::uint32_t end_row) {
+      for (; special != selected.special_rows.end() && *special <= end_row; ++special) {
+        if (*special < end_row && rows.get_action(*special) == RowAction::kReverse &&
+            rows.get_time(*special).has_value())
+          visit_row(*special, nullptr, false);
+      }
+    };
     auto edited = selected.edited_events.begin();
     for (std::size_t index = 0; index < selected.event_rows.size(); ++index) {
-      const std::uint32_t row = selected.event_rows[index];
+      visit_reversals_before(selected.event_rows[index]);
       const bool is_edited = edited != selected.edited_events.end() && edited->event_index == index;
-      const MergeKey key{rows.get_time(row).nanoseconds, block.rows.get_entry().rows.begin + batch.first_row + row};
-      visit(rows, row, key, is_edited ? (edited++)->replacement : nullptr);
+      visit_row(selected.event_rows[index], is_edited ? (edited++)->replacement : nullptr, true);
     }
+    visit_reversals_before(UINT32_MAX);
   }
 }
 
@@ -89,19 +102,20 @@ struct CollectedRows {
 TimeSample sample_times(const EditedBlock& block, std::uint64_t interval) {
   TimeSample sample;
   std::string buffer;
-  visit_final_rows(block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row* replacement) {
-    const TimedRow event{rows.get_time(row), block.rows.get_source_row(rows, row)};
-    if (!sample.first_event) sample.first_event = event;
-    if (!sample.incomparable_event && !are_comparable(event.time, sample.first_event->time)) {
-      sample.incomparable_event = event;
-    }
-    std::size_t text_bytes = rows.get_key(row, buffer).size();
-    for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
-      text_bytes += get_final_value(rows, row, replacement, column, buffer).size();
-    }
-    const std::uint64_t weight = std::clamp<std::uint64_t>(text_bytes / kSampledRowBytes, 1, interval);
-    if (hash_object(key.row_index) <= UINT64_MAX / interval * weight) sample.keys.push_back(key);
-  });
+  visit_final_rows(
+      block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row* replacement, bool is_event) {
+        const TimedRow event{rows.get_time(row), block.rows.get_source_row(rows, row)};
+        if (is_event && !sample.first_event) sample.first_event = event;
+        if (is_event && !sample.incomparable_event && !are_comparable(event.time, sample.first_event->time)) {
+          sample.incomparable_event = event;
+        }
+        std::size_t text_bytes = rows.get_key(row, buffer).size();
+        for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
+          text_bytes += get_final_value(rows, row, replacement, column, buffer).size();
+        }
+        const std::uint64_t weight = std::clamp<std::uint64_t>(text_bytes / kSampledRowBytes, 1, interval);
+        if (hash_object(key.row_index) <= UINT64_MAX / interval * weight) sample.keys.push_back(key);
+      });
   return sample;
 }
 
@@ -139,10 +153,13 @@ void divide_events(const EditedBlock& block, std::span<const MergeKey> splitters
     rows.clear_rows();
   };
   std::map<std::size_t, CollectedRows> partitions;
-  visit_final_rows(block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row* replacement) {
+  visit_final_rows(block, [&](const PackedBatch& rows, std::size_t row, const MergeKey& key, const Row* replacement,
+                              bool is_event) {
     const std::size_t partition = std::ranges::upper_bound(splitters, key) - splitters.begin();
     CollectedRows& collected = partitions[partition];
     collected.append_row(rows, row, block.rows.get_event(rows, row), block.rows.get_source_row(rows, row), replacement);
+    // For edit_merged_block.
+    if (rows.get_action(row) == RowAction::kReverse) collected.batch.amendments.back().is_omitted = !is_event;
     if (collected.is_full()) flush_rows(partition, collected);
   });
   for (auto& [partition, rows] : partitions) flush_rows(partition, rows);
@@ -184,6 +201,7 @@ EditedBlock edit_merged_block(NumberedBlock block) {
     if (batch.amendment_count == 0) continue;
     const PackedBatch rows = block.load_batch(batch);
     for (const Amendment& reversal : rows.get_amendments()) {
+      if (reversal.is_omitted) continue;
       edits.push_back({block.get_entry().rows.begin + batch.first_row + reversal.row, RowEdit::Kind::kReverse});
     }
   }

@@ -132,11 +132,12 @@ TEST(StoredFormats, ALastDayIsNotAppliedAgainToTheClosingBooksOfAnEarlierInput) 
   }
 }
 
-TEST(StoredFormats, OnlyAnInputOfAConverterThatSkippedColumnsGetsAWarning) {
+TEST(StoredFormats, AnInputGetsTheWarningOfItsConverter) {
   for (const std::string name : {"0.1.0/trades.bin", "0.3.0/trades-7.bin", "0.3.0/shards-7", "0.4.0/trades.bin"}) {
     const ProcessResult result = run_rankscan("replay -n 2", {"--trades", get_stored_path(name.c_str())});
     EXPECT_EQ(result.exit_status, 0) << result;
     EXPECT_EQ(result.standard_error.find("convert the CSV files again") != std::string::npos, name < "0.4") << result;
+    EXPECT_EQ(result.standard_error.find("release 0.4.0 has converted") != std::string::npos, name > "0.4") << result;
   }
 }
 

@@ -83,13 +83,14 @@ TEST(BooksFileTest, AClosingFileWithoutTheColumnsOfTradesAndReversalsOpensAndIsR
       "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
       "A,1.501,0,0,USD,2031-03-13,,0xba73afa964928d43,1\n";
   EXPECT_TRUE(is_closing_text(text));
-  EXPECT_THAT(parse_books(text, {.decimal_separator = ','}), ElementsAre(BookRow{"A",
-                                                                                 {150'100'000, 0, 0},
-                                                                                 "USD",
-                                                                                 parse_time("2031-03-13").value(),
-                                                                                 {},
-                                                                                 0xba73afa964928d43,
-                                                                                 kUnknownTradeHash}));
+  EXPECT_THAT(parse_books(text, {.decimal_separator = ','}),
+              ElementsAre(BookRow{"A",
+                                  {150'100'000, 0, 0},
+                                  "USD",
+                                  parse_time("2031-03-13").value(),
+                                  parse_time("2031-03-13").value(),  // A fee may have been settled.
+                                  0xba73afa964928d43,
+                                  kUnknownTradeHash}));
   EXPECT_THAT([&] { parse_books(text.substr(0, text.size() - 1)); }, throws_input_error("no line end"));
 }
 

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 
+#include "replay/reconciliation/input_history.hpp"
 #include "replay/reconciliation/opening_check.hpp"
 #include "replay/schema/time_text.hpp"
 #include "unit/replay/reconciliation/night_replay.hpp"
@@ -264,25 +264,87 @@ TEST(SuccessiveNights, AnUnchangedFeedContinuesTheClosingFileOfAnEarlierRelease)
               is_refused_with("one currency"));
 }
 
-// See journal/bugs/input/reversals-across-nights.md, as for the next.
-TEST(KnownIssueSuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
-  // That of release 0.4.0 for a purchase at 10:00 and a settlement of its fee at 17:00.
-  const std::string opening =
-      "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
-      "A,100,-5050,0,,2031-03-13T17:00,,0x1234567887654321,1\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(replay_rows(opening, {"1,R,@14 10:00,@13 10:00,A,buy,100,50"}), InputError),
-                          "throws nothing");
+TEST(SuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
+  // That of release 0.4.0 for a purchase at 10:00, and possibly a settlement of its fee at 17:00.
+  const std::string header = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count";
+  const std::string row = "A,100,-5050,0,,2031-03-13T17:00,,0x1234567887654321,1";
+  const std::string opening = fmt::format("{}\n{}\n", header, row);
+  const std::string reversal = "1,R,@15 10:00,@13 10:00,A,buy,100,50";
+  expect_refused_rows(opening, {reversal}, "fee settlement.*add the column last_trade");
+  const std::string next_closing = replay_rows(opening, {"2,N,@14 10:00,,A,buy,1,50"});
+  expect_refused_rows(next_closing, {reversal}, "fee settlement until 2031-03-13T17:00");
+  EXPECT_EQ(get_first_position(replay_rows(next_closing, {"2,R,@15 10:00,@14 10:00,A,buy,1,50"})), 100);
+  EXPECT_EQ(get_first_position(replay_rows(fmt::format("{},last_trade\n{},unknown\n", header, row), {reversal})), 0);
 }
 
-TEST(KnownIssueSuccessiveNights, AMergedChainHasTheHashesOfOneReplay) {
+// Without the attachment that release 0.4.0 lacks.
+std::string replay_legacy_conversion(const std::string& opening, const std::vector<std::string>& rows) {
+  const InputDirectory directory;
+  const std::string path = directory.get_path("events");
+  write_trade_file(
+      [&](const BatchSink& sink) {
+        InputMetadata metadata = read_trade_input({directory.write_files({make_file(rows)}), kSchema}, sink);
+        metadata.attachments.erase("book-amendments-1");
+        InputHistory history = load_input_history(metadata);
+        for (IndexedHistory& book : history.books) book.history.last_position_event_time = {};
+        metadata.attachments.clear();
+        store_input_history(history, metadata);
+        metadata.attachments.erase("book-amendments-1");
+        return metadata;
+      },
+      path);
+  return replay_stored_night(opening, path, kSchema);
+}
+
+TEST(SuccessiveNights, AReversalDoesNotCrossASettlementThatAnEarlierReleaseHasConverted) {
+  const std::string trade = "1,N,@13 10:00,,A,buy,100,50";
+  const std::string reversal = "1,R,@14 10:00,@13 10:00,A,buy,100,50";
+  expect_refused_rows(replay_legacy_conversion("", {trade, "2,N,@13 17:00,,A,fee-settlement,,"}), {reversal},
+                      "fee settlement until 2031-03-13T17:00");
+  const std::string opening = replay_rows("", {trade});
+  EXPECT_THAT(
+      [&] {
+        replay_legacy_conversion(opening, {"2,N,@14 09:00,,A,fee-settlement,,", "3,N,@14 09:30,,A,buy,1,50",
+                                           "4,R,@14 10:00,@14 09:15,A,buy,100,50"});
+      },
+      is_refused_with("convert the trade files again"));
+  EXPECT_EQ(get_first_position(replay_legacy_conversion(opening, {reversal})), 0);
+}
+
+TEST(SuccessiveNights, ATradeIsNotReversedAgainByTheKeyOfItsCorrection) {
+  Schema schema = kSchema;
+  schema.declare_column("ref", Role::kReference);
+  const std::string header = "id,ref,action,time,traded,symbol,side,quantity,price\n";
+  const std::string trades = header + "1,,N,2031-03-13 10:00,,A,buy,100,5\n2,1,C,2031-03-13 11:00,,A,buy,70,5\n" +
+                             "3,,N,2031-03-13 12:00,,A,buy,70,5\n";
+  const auto make_reversal = [&](int key, int day, int original_hour) {
+    return fmt::format("{},{},R,2031-03-{} 10:00,2031-03-13 {}:00,A,buy,70,5\n", header, key, day, original_hour);
+  };
+  for (const std::string& closing :
+       {replay_night(replay_night("", {trades}, schema), {make_reversal(1, 14, 10)}, schema),
+        replay_night("", {trades, make_reversal(1, 14, 10)}, schema)}) {
+    EXPECT_THAT([&] { replay_night(closing, {make_reversal(2, 15, 10)}, schema); },
+                is_refused_with("already has the reversal"));
+    EXPECT_EQ(get_first_position(replay_night(closing, {make_reversal(3, 15, 12)}, schema)), 0);
+  }
+}
+
+TEST(SuccessiveNights, AMergedChainHasTheHashesOfOneReplay) {
   Schema merging = kSchema;
   merging.merges_by_time = true;
-  const std::string first = make_file({"1,N,@13 10:00,,A,buy,100,5", "2,N,@13 11:00,,A,buy,5,5"});
-  const std::string second = make_file({"1,R,@14 10:00,@13 10:00,A,buy,100,5"});
-  const BookRow chained = parse_closing_text(replay_night(replay_night("", {first}, merging), {second}, merging)).at(0);
-  const BookRow whole = parse_closing_text(replay_night("", {first, second}, merging)).at(0);
-  EXPECT_EQ(chained.state, whole.state);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chained.last_event_hash, whole.last_event_hash), "last_event_hash");
+  const std::string trade = "1,N,@13 10:00,,A,buy,100,5";
+  const std::string reversal = make_file({"1,R,@14 10:00,@13 10:00,A,buy,100,5"});
+  for (const std::string& first : {make_file({trade}), make_file({trade, "2,N,@13 11:00,,A,buy,5,5"})}) {
+    // Another venue's trade precedes or follows the reversal.
+    for (const std::string other_row :
+         {"3,N,@14 09:00,,A,buy,1,5", "3,N,@14 11:00,,A,buy,1,5", "3,N,@14 11:00,,B,buy,1,5"}) {
+      const std::string other = make_file({other_row});
+      EXPECT_EQ(replay_night(replay_night("", {first}, merging), {reversal, other}, merging),
+                replay_night("", {first, reversal, other}, merging));
+    }
+    EXPECT_EQ(replay_night(replay_night("", {first}, merging), {reversal}, merging),
+              replay_night("", {first, reversal}, merging));
+  }
 }
 
 TEST(SuccessiveNights, KeysMayRestartEachDay) {
