@@ -9,12 +9,14 @@
 #include <stdexcept>
 #include <string>
 
+#include "cli/export_job.hpp"
 #include "cli/export_options.hpp"
 #include "cli/integer_range.hpp"
 #include "cli/migration/legacy_output.hpp"
 #include "replay/export/export_stage.hpp"
 #include "replay/export/record_printer.hpp"
 #include "replay/ingest/local_ingest.hpp"
+#include "replay/worker/launcher_export.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
 #include "system/diagnostic.hpp"
@@ -98,11 +100,22 @@ void export_records(const RecordsOptions& options) try {
   }
   const bool is_rank = std::getenv("RANKSCAN_LAUNCH_ID") != nullptr;
   Communicator communicator = is_rank ? Communicator::connect() : replay::connect_local_job();
+  const std::unique_ptr<replay::ReplayMonitor> monitor = is_rank ? open_export_monitor() : nullptr;
+  const auto on_marker = [&](const std::string& marker) {
+    if (monitor) monitor->on_marker(replay::hash_marker(marker));
+  };
   const replay::ExportSummary summary = replay::export_records(
       communicator, {.open_output = [&] { return open_output(options); },
                      .directory = options.export_directory,
                      .content = {options.export_format, options.printing.selection, options.printing.is_local},
-                     .encoder_version = encoder_version});
+                     .encoder_version = encoder_version,
+                     .on_marker = on_marker});
+  // Any rank's declaration may be the first of its host, and all write the same bytes.
+  if (monitor) {
+    const replay::MarkerSummary marker = replay::summarize_marker(summary);
+    monitor->on_export_audited(marker.hash);
+    monitor->write_summary({.marker = marker});
+  }
   communicator.declare_job_complete();
   if (communicator.rank() != 0) return;
   fmt::print("exported {} records to {} files of {} bytes in {}\n", summary.row_count, summary.file_count,

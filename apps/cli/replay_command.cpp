@@ -17,6 +17,7 @@
 #include "replay/export/export_stage.hpp"
 #include "replay/worker/launcher_closing.hpp"
 #include "replay/worker/launcher_export.hpp"
+#include "replay/worker/notice_channel.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
@@ -48,16 +49,17 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
 // A host that has lost its ranks may have the files of an earlier attempt or job, and may not have completed its tasks.
 void complete_own_files(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
                         const replay::LauncherClosing& closing, const replay::LauncherExport& launcher_export,
-                        PreparedInput& input) try {
+                        Bytes received_books, PreparedInput& input) try {
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
   if (!summary) throw std::runtime_error("its outcome is not that of a replay");
   const replay::ReplayProgress& progress = monitor.get_progress();
   if (!summary->run_identity.empty() && progress.start_seconds == 0) {
-    replay::check_output_identity(options.config, summary->run_identity, summary->step_count);
+    replay::check_output_identity(options.config, summary->run_identity);
   }
   replay::ReplayConfig remaining = options.config;
   if (progress.has_closing_file) remaining.closing_path.clear();
-  replay::run_final_tasks_locally(remaining, *summary, closing, [&] { return input.make_local_input(options.config); });
+  replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
+                                  [&] { return input.make_local_input(options.config); });
   launcher_export.complete_marker(summary->marker, progress);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("the job is complete, but {}", error.what()));
@@ -137,11 +139,14 @@ int run_replay(ReplayOptions options) {
   const replay::LauncherClosing closing(config, options.launch.node_count > 0);
   const replay::LauncherExport launcher_export(config);
   const replay::ReplayMonitor monitor;
+  std::optional<replay::NoticeChannel> notices;
+  if (options.launch.node_count > 0) notices.emplace();
   const int job_status =
-      launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
+      launch_replay_workers(options.launch, {config, monitor.get_path(), notices ? notices->get_path() : ""});
   if (job_status == EXIT_SUCCESS) {
     if (!monitor.has_result()) report_missing_result(options);
-    complete_own_files(options, monitor, closing, launcher_export, input);
+    complete_own_files(options, monitor, closing, launcher_export,
+                       notices ? notices->read_received_books() : std::vector<std::byte>(), input);
     if (monitor.has_result()) print_result(options, monitor);
   } else {
     report_failure(options, monitor, job_status);

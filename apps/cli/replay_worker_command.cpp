@@ -5,8 +5,9 @@
 #include <memory>
 
 #include "cli/migration/stored_run.hpp"
+#include "cli/replay_extensions.hpp"
 #include "cli/worker_job.hpp"
-#include "replay/worker/replay_monitor.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -59,7 +60,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--closing", config.closing_path);
   visit("--launcher-id", config.launcher_id);
   visit("--monitor", options.monitor_path);
-  visit("--report-on-each-host", options.reports_on_each_host);
+  visit("--notices", options.notice_path);
 }
 
 template <typename Field>
@@ -80,19 +81,14 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
-  // An agent does not inherit the launcher's mapping.
-  std::optional<replay::ReplayMonitor> monitor;
-  const auto get_monitor = [&]() -> replay::ReplayMonitor& {
-    return monitor ? *monitor : monitor.emplace(options.monitor_path);
-  };
-  const auto read_summary = [&] {
-    return replay::format_result_summary(get_monitor().read_summary().value_or(replay::ResultSummary{}));
-  };
-  const auto write_summary = [&](const std::string& text) {
-    if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
-  };
-  return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments),
-                        {.read_result_summary = read_summary, .write_result_summary = write_summary});
+  agent::JobExtensions extensions = make_summary_extensions(options.monitor_path);
+  if (!options.notice_path.empty()) {
+    const auto read_input = [path = options.config.trade_input_file] {
+      return replay::decode_trade_input(read_whole_file(path));
+    };
+    extensions.notices = make_notice_handlers(options.notice_path, read_input, options.config.io_timeout_ns);
+  }
+  return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments), extensions);
 }
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "cli/export_job.hpp"
 #include "cli/launch_options.hpp"
 #include "job/command_identity.hpp"
-#include "launcher/launcher.hpp"
 
 namespace rankscan::cli {
 
@@ -39,7 +39,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
     arguments.insert(arguments.begin(), options->program);
     options->launch.identity = job::make_command_identity(options->job_name, arguments);
     options->launch.may_reuse_identity = false;
-    exit_status = launcher::run_launcher(options->launch, arguments);
+    exit_status = launch_program(options->launch, arguments);
   });
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/field_codec.hpp"
 #include "cli/input_identity.hpp"
+#include "cli/replay_extensions.hpp"
 #include "cli/worker_job.hpp"
 #include "replay/event_source.hpp"
 #include "replay/ingest/ingest.hpp"
@@ -19,6 +20,7 @@
 #include "replay/input/resolved_input.hpp"
 #include "replay/input/work_directory.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
+#include "replay/worker/notice_channel.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
@@ -26,16 +28,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// The command has no --io-timeout.
+Nanoseconds get_io_timeout() { return DataSetOptions().io_timeout.count(); }
+
 // What a launcher passes to its ranks.
 struct WorkerOptions {
   std::vector<std::byte> input;
   ShardOptions shards;
   std::string scratch_directory;
-  bool has_other_launchers = false;
+  std::string notice_path;  // Of the NoticeChannel, or empty if the job has one launcher.
   std::string result_path;  // For write_result.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.input, self.shards, self.scratch_directory, self.has_other_launchers, self.result_path);
+    return std::tie(self.input, self.shards, self.scratch_directory, self.notice_path, self.result_path);
   }
 };
 
@@ -68,13 +73,15 @@ fs::path lock_directory(const std::string& directory) {
 }
 
 replay::IngestedInput write_shards(Communicator& communicator, const replay::TradeInput& input,
-                                   const ShardOptions& shards, const fs::path& scratch_directory) {
+                                   const ShardOptions& shards, const fs::path& scratch_directory,
+                                   std::function<void()> on_copies_compared = {}) {
   replay::IngestOptions options{.input = input,
                                 .directory = shards.directory,
                                 .scratch_directory = scratch_directory,
                                 .partition_count = shards.partition_count,
                                 .copy_count = shards.copy_count,
                                 .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
+  options.on_copies_compared = std::move(on_copies_compared);
   options.has_given_step_count = shards.step_count != 0;
   if (options.has_given_step_count)
     options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
@@ -128,17 +135,43 @@ protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const S
   return identity;
 }
 
+// Collective. Compares the trade files of the hosts that have had no ranks in the conversion.
+void compare_remaining_copies(Communicator& communicator, const replay::TradeInput& input,
+                              const std::vector<std::byte>& file_versions, replay::NoticeChannel& channel) try {
+  TaskOptions options{.stage = "compare late copies"};
+  options.commit_results = [&](std::span<const TaskResult> /*results*/) {
+    const std::uint64_t notice_id = channel.publish_notice({file_versions});
+    channel.compare_copies(input, file_versions, get_io_timeout());
+    channel.wait_for_verdict(notice_id);
+  };
+  run_tasks(
+      communicator, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, options);
+} catch (const Error& error) {
+  // Any exception of a task has the code of a usage error.
+  if (error.status().code() == StatusCode::kInvalidArgument) throw replay::InputError(error.what());
+  throw;
+}
+
 int run_worker(const std::string& options_path) {
   const File file = File::open_for_reading(options_path);
   std::vector<std::byte> bytes(file.get_size());
   const auto options = replay::decode_intermediate<WorkerOptions>(std::span(bytes).first(file.read_at(0, bytes)));
   replay::TradeInput input = replay::decode_trade_input(options.input);
   Communicator communicator = Communicator::connect();
-  if (options.has_other_launchers || communicator.rank() == 0) {
+  if (!options.notice_path.empty() || communicator.rank() == 0) {
     input.on_notice = [](std::string_view notice) { print_diagnostic(notice); };
   }
-  write_result(options.result_path,
-               format_result(write_shards(communicator, input, options.shards, options.scratch_directory)));
+  std::optional<replay::NoticeChannel> channel;
+  std::function<void()> on_copies_compared;
+  if (!options.notice_path.empty()) {
+    on_copies_compared =
+        std::bind_front(&replay::NoticeChannel::on_copies_compared, &channel.emplace(options.notice_path));
+  }
+  const replay::IngestedInput shards =
+      write_shards(communicator, input, options.shards, options.scratch_directory, on_copies_compared);
+  if (channel && !shards.file_versions.empty())
+    compare_remaining_copies(communicator, input, shards.file_versions, *channel);
+  write_result(options.result_path, format_result(shards));
   communicator.declare_job_complete();
   return EXIT_SUCCESS;
 }
@@ -182,16 +215,21 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   File file = File::create_unnamed(work_directory.get_path());
   const File result_file = File::create_unnamed(work_directory.get_path());
   const std::string result_path = result_file.get_descriptor_path();
-  file.write_at(
-      0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
-                                     work_directory.get_path() / "scratch", launch.node_count > 0, result_path}));
+  agent::JobExtensions extensions{.read_result_summary = std::bind_front(read_result, result_path),
+                                  .write_result_summary = std::bind_front(write_result, result_path)};
+  std::optional<replay::NoticeChannel> channel;
+  const std::string notice_path = launch.node_count > 0 ? channel.emplace().get_path() : "";
+  if (channel) {
+    extensions.notices = make_notice_handlers(
+        notice_path, [files = resolved.get_input()] { return files; }, get_io_timeout());
+  }
+  file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
+                                               work_directory.get_path() / "scratch", notice_path, result_path}));
   launch.rank_count = launch.get_host_count();
   launch.identity = make_job_identity(resolved.get_input(), options);
   launch.may_reuse_identity = false;  // It does not cover the contents of the files.
-  const int exit_status =
-      launch_workers(launch, kConvertWorkerCommandName, {"--options=" + file.get_descriptor_path().string()},
-                     {.read_result_summary = std::bind_front(read_result, result_path),
-                      .write_result_summary = std::bind_front(write_result, result_path)});
+  const int exit_status = launch_workers(launch, kConvertWorkerCommandName,
+                                         {"--options=" + file.get_descriptor_path().string()}, extensions);
   if (exit_status == EXIT_SUCCESS && launch.node_count > 0)
     check_own_shards(options.directory, read_result(result_path));
   return exit_status;

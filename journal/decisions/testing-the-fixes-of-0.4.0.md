@@ -24,14 +24,9 @@ NFS could not be mounted, and nothing ran on more than one machine.
 
 ## Leads that nobody has followed
 - Three nights stopped with "only draining hosts have some partitions" in the stages `match` and `pack`. About 75 directed attempts did not repeat it.
-- A trade that is reversed by its own key on one night, and by its correction's key on the next, is reversed twice.
 - Two refusals are new: of a correction whose `original-time` is that of an earlier correction, and of the night after a cancellation that has the next day's time.
-- A closing file that is removed between its creation and the job's end goes unnoticed.
-- Two jobs that begin one night at once with different rank counts can leave two sets in `events`, or remove the set that the other reads.
-- A resume reuses the `events` of release 0.4.0, with that reader's errors, and without a notice.
-- `MPI_Request_get_status` and a later wait call the error handler twice for one failure.
 
-No tester has tried the fixes of the second set's finds.
+Five further leads [have been followed](../bugs/night/leads-of-the-second-testers.md). No tester has tried the fixes of the second set's finds.
 
 ## The cost of the fixes
 Release 0.4.0 and commit bdfa183b alternated three times on an idle machine of 32 cores: 4 launchers, 128 ranks, and 200 million rows in 200 files, with

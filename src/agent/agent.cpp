@@ -114,9 +114,10 @@ Agent::Agent(AgentOptions options)
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
-  deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(),
-                       requests_.get_next_deadline(), disks_.get_next_deadline(get_monotonic_time())});
+  deadline =
+      std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
+                resources_.overlays.get_next_deadline(), status_.get_next_deadline(), notices_.get_next_deadline(),
+                requests_.get_next_deadline(), disks_.get_next_deadline(get_monotonic_time())});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -148,6 +149,7 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
+  notices_.on_tick(now);
   if (const protocol::Membership* const membership = get_membership();
       membership != nullptr && options_.on_membership &&
       std::exchange(reported_version_, membership->version) != membership->version) {
@@ -193,6 +195,8 @@ void Agent::on_control_message(const protocol::Address& source, const ControlMes
   if (const auto* const status = std::get_if<protocol::StatusMessage>(&message)) status_.on_message(now, *status);
   if (const auto* const request = std::get_if<protocol::StatusRequest>(&message))
     status_.on_request(now, source, *request);
+  if (const auto* const notice = std::get_if<protocol::NoticeMessage>(&message))
+    notices_.on_message(now, source, *notice);
 }
 
 // After a takeover, the first host keeps looking for a rendezvous host that returns at another address.
@@ -210,6 +214,7 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello),
                           job::name_program(hello, options_.launch_command));
+  resources_.split_timeout_ns = core_.get_split_timeout();
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.

@@ -8,6 +8,7 @@
 #include "agent/epoch_resources.hpp"
 #include "agent/monitoring/recovery_timeline.hpp"
 #include "agent/monitoring/status_service.hpp"
+#include "agent/notice_service.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "protocol/membership/agent_core.hpp"
 #include "protocol/termination/completion_requests.hpp"
@@ -101,6 +102,7 @@ class Agent final : private protocol::AgentPlatform {
   DiskMonitor disks_;
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
+  NoticeService notices_{options_, socket_, core_.get_job().get_formation()};
   protocol::CompletionRequests requests_{core_.get_job(),
                                          job::get_recover_timeout(options_.job, options_.network.spans_machines)};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.

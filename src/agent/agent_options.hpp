@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/notice_handlers.hpp"
 #include "agent/rank_server.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "job/job_options.hpp"
@@ -55,6 +56,7 @@ struct AgentOptions {
   std::function<void()> on_job_declared_complete;
   // Receives each new membership of the job before a rank learns that it has the rank's copy sets. It may be empty.
   std::function<void(const protocol::Membership& membership)> on_membership;
+  std::optional<NoticeHandlers> notices;
 };
 
 }  // namespace rankscan::agent

@@ -9,6 +9,7 @@
 #include "base/fragments.hpp"
 #include "protocol/membership/formation_messages.hpp"
 #include "protocol/status/status_messages.hpp"
+#include "protocol/termination/idle_host_notice.hpp"
 #include "transport/control_channel.hpp"
 
 namespace rankscan::agent {
@@ -17,7 +18,7 @@ class EpochReceiver;
 
 // Sealed with the job key.
 using ControlMessage = std::variant<protocol::FormationMessage, protocol::StatusMessage, protocol::StatusRequest,
-                                    protocol::StatusResponse>;
+                                    protocol::StatusResponse, protocol::NoticeMessage>;
 
 // Of the path to `peer`, or UINT32_MAX if this host has no route to it.
 std::uint32_t get_max_payload_bytes(const protocol::Address& peer);

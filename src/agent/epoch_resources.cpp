@@ -147,7 +147,8 @@ void EpochResources::attach_rank(int rank, std::uint64_t request_id) {
                                .rank = rank,
                                .core = host_.cores.should_pin ? cores[lane % cores.size()] : job::kNoCore,
                                .descriptor_count = static_cast<int>(descriptors.size()),
-                               .storage_host = {host_.options.host_id, host_.options.launcher_id}};
+                               .storage_host = {host_.options.host_id, host_.options.launcher_id},
+                               .split_timeout_ns = host_.split_timeout_ns};
   host_.server.send_reply(job_ranks_.at(rank), reply, descriptors);
 }
 

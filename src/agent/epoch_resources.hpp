@@ -18,6 +18,7 @@ struct HostResources {
   JobOverlays overlays;
   bool has_rank_mapping_limit = false;  // Of any rank that has connected.
   int job_host_count = 1;               // Of those with ranks in the latest epoch of the job's communicator.
+  Nanoseconds split_timeout_ns = 0;     // Known once a rank has connected.
 };
 
 class EpochResources final : public protocol::EpochDriver {

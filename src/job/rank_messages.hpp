@@ -110,10 +110,11 @@ struct AttachReply {
   int descriptor_count = 0;
   StorageHost storage_host;
   FailureCause failure_cause = FailureCause::kUnspecified;
+  Nanoseconds split_timeout_ns = 0;  // With an epoch: for how long the agent waits for a subgroup's members.
 
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count,
-                    self.storage_host, self.failure_cause);
+                    self.storage_host, self.failure_cause, self.split_timeout_ns);
   }
 };
 

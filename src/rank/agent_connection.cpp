@@ -97,8 +97,6 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
   }
   AgentConnection connection{.job_rank = job.rank,
                              .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
-                             .min_split_timeout_ns = std::max<Nanoseconds>(
-                                 job.options.timeout_ns, options.timeout.value_or(std::chrono::nanoseconds()).count()),
                              .is_agent_unsupervised = true};
   if (job.spans_machines()) {
     connection.on_success = options.bootstrap ? reserve_bootstrap_rendezvous(job) : reserve_rendezvous(job);

@@ -11,7 +11,6 @@ struct AgentConnection {
   FileDescriptor socket;
   int job_rank = 0;
   Nanoseconds recover_timeout_ns = kNever;
-  Nanoseconds min_split_timeout_ns = 0;  // See protocol::HostContext::get_split_timeout.
   // A rank started the agent. A foreign launcher may kill it as soon as the host's last rank has exited.
   bool is_agent_unsupervised = false;
   std::function<void()> on_success;  // If it is not empty, the session calls it when it gets its first epoch.

@@ -80,6 +80,7 @@ class AgentSession final : public Session {
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<bool> has_attached_ = false;
   static inline std::atomic<bool> has_hangup_pipe_ = false;  // Only the first connection of a process gets one.
+  std::atomic<Nanoseconds> split_timeout_ns_ = 0;            // From the agent.
   std::atomic<int> bound_core_ = job::kNoCore;
 
   std::mutex mutex_;
@@ -127,7 +128,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   }
   Reply reply;
   try {
-    reply = wait_for_reply(request_id, spec.id != 0 ? connection_.min_split_timeout_ns : 0);
+    reply = wait_for_reply(request_id, spec.id != 0 ? split_timeout_ns_.load() : 0);
   } catch (...) {
     send_message(job::CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
     throw;
@@ -140,6 +141,7 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
     cancel_attachment(spec.id, reason);
     throw Error(StatusCode::kResourceExhausted, reason);
   }
+  split_timeout_ns_ = reply.message.split_timeout_ns;
   if (!has_attached_.exchange(true) && connection_.on_success) connection_.on_success();
   // A takeover can change the rank's lane, and with it its core.
   const int core = reply.message.core;

@@ -35,6 +35,7 @@ target_sources(examples_process_tests PRIVATE replay/replay_job.cpp)
 target_sources(membership_process_tests PRIVATE replay/replay_job.cpp)
 target_sources(data_set_process_tests PRIVATE membership/cluster_fixture.cpp replay/replay_job.cpp)
 add_dependencies(data_set_process_tests inject_path_fault)
+add_dependencies(export_process_tests inject_path_fault)
 target_sources(network_process_tests PRIVATE replay/replay_job.cpp)
 # Only a program that links the shared library imports the stages' functions.
 add_executable(task_rank membership/shared_programs/task_rank.cpp)

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 #include <stdexcept>
 
@@ -191,22 +190,22 @@ void check_stored_identity(Bytes identity, const ReplayConfig& config, const Eve
   throw InputError(error.what());
 }
 
-std::vector<std::uint8_t> encode_run_identity(const ReplayConfig& config, const EventSource& source) {
+std::vector<std::byte> encode_run_identity(const ReplayConfig& config, const EventSource& source) {
   ReplayConfig without_output = config;
   without_output.output_directory.clear();
-  const OutputOptions options = make_loop_output_options(without_output, source);
-  return nlohmann::json::to_cbor(std::pair(options.identity, options.added_identity));
+  OutputOptions options = make_loop_output_options(without_output, source);
+  return encode_manifest(
+      describe_identity(std::move(options.identity), std::move(options.added_identity), config.step_count));
 }
 
-void check_output_identity(ReplayConfig config, const std::vector<std::uint8_t>& identity, std::uint64_t step_count) {
+void check_output_identity(ReplayConfig config, Bytes identity) {
   config.is_resumed = true;
   const std::optional<ResumedRun> run = read_resumed_run(config);
   if (!run) return;
   const auto stored = decode_fields<StoredIdentity>(run->identity).value();
-  auto expected = nlohmann::json::from_cbor(identity).get<std::pair<RunIdentity, RunIdentity>>();
-  storage::check_same_run(storage::decode_manifest(stored.manifest, stored.directory),
-                          describe_identity(std::move(expected.first), std::move(expected.second), step_count),
-                          stored.directory);
+  storage::Manifest expected = storage::decode_manifest(identity, "the job's result");
+  expected.added_identity = expected.identity;  // An encoded manifest does not tell which parameters were added.
+  storage::check_same_run(storage::decode_manifest(stored.manifest, stored.directory), expected, stored.directory);
 }
 
 DirectoryContent inspect_directory_content(const ReplayConfig& config) {

@@ -25,9 +25,9 @@ struct ResumedRun {
 // Throws InputError, which names the directory and the difference, unless `identity` is that of the replay of `source`.
 void check_stored_identity(Bytes identity, const ReplayConfig& config, const EventSource& source);
 
-[[nodiscard]] std::vector<std::uint8_t> encode_run_identity(const ReplayConfig& config, const EventSource& source);
+[[nodiscard]] std::vector<std::byte> encode_run_identity(const ReplayConfig& config, const EventSource& source);
 // Throws std::runtime_error if the output directory has a run other than that of encode_run_identity.
-void check_output_identity(ReplayConfig config, const std::vector<std::uint8_t>& identity, std::uint64_t step_count);
+void check_output_identity(ReplayConfig config, Bytes identity);
 
 struct DirectoryContent {
   bool is_absent = false;

@@ -3,16 +3,24 @@
 // host that may be lost.
 #include "replay/ingest/copy_comparison.hpp"
 
+#include <fmt/core.h>
+
 #include <atomic>
 #include <future>
 #include <system_error>
 #include <vector>
+
+#include "base/duration.hpp"
+#include "system/clock.hpp"
+#include "system/detached_task.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 constexpr std::size_t kReaderThreadCount = 4;  // Of each host. The disk is the limit, not the hash function.
 constexpr std::uint64_t kNoSignature = 0;
+constexpr std::chrono::milliseconds kProgressCheckInterval(50);
 
 void visit_in_parallel(std::size_t count, const std::function<void(std::size_t)>& visit_index) {
   std::atomic<std::size_t> next_index = 0;
@@ -109,17 +117,31 @@ std::vector<std::byte> encode_file_versions(const InputPlan& plan, const TradeIn
   return encode_fields(versions);
 }
 
-void compare_local_copies(const TradeInput& input, Bytes file_versions) {
-  const auto versions = decode_intermediate<std::vector<FileVersion>>(file_versions);
-  visit_in_parallel(versions.size(), [&](std::size_t index) {
+void compare_local_copies(const TradeInput& input, Bytes file_versions, Nanoseconds io_timeout_ns) {
+  const auto progress_time = std::make_shared<std::atomic<Nanoseconds>>(get_monotonic_time());
+  const ReadObserver record_progress = [progress_time] { *progress_time = get_monotonic_time(); };
+  const auto compare_copy = [input, record_progress,
+                             versions =
+                                 decode_intermediate<std::vector<FileVersion>>(file_versions)](std::size_t index) {
     const InputFile file = make_input_file(input, index);
-    if (versions[index].ranges.empty()) return;
+    if (versions.at(index).ranges.empty()) return;
     try {
-      CopyVerifier().verify_copy(file.path, file.get_data_path(), versions[index], true);
+      CopyVerifier().verify_copy(file.path, file.get_data_path(), versions[index], true, record_progress);
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::no_such_file_or_directory) warn_of_unreadable_copy(file, error.what());
     }
-  });
+    record_progress();
+  };
+  std::future<void> task =
+      start_detached_task([compare_copy, count = input.paths.size()] { visit_in_parallel(count, compare_copy); });
+  while (task.wait_for(kProgressCheckInterval) != std::future_status::ready) {
+    if (get_monotonic_time() < add_duration(progress_time->load(), io_timeout_ns)) continue;
+    return print_diagnostic(
+        fmt::format("warning: a read of this host's trade files has blocked for {} (--io-timeout), so not all of "
+                    "them are compared with the other hosts' copies",
+                    format_duration(io_timeout_ns)));
+  }
+  task.get();
 }
 
 }  // namespace rankscan::replay

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/time.hpp"
 #include "replay/ingest/row_spool.hpp"
 
 namespace rankscan::replay {
@@ -42,9 +43,10 @@ class CopyComparison {
 // Collective. The comparison as a stage of its own, for a job that parses nothing. `plan` has the hashes of all files.
 void compare_all_copies(StageRunner& stages, const InputPlan& plan);
 
-// For a host that gets its ranks after those stages. `plan` is that of `input`, and its versions are complete.
+// For a host that has had no ranks in those stages. `plan` is that of `input`, and its versions are complete.
 [[nodiscard]] std::vector<std::byte> encode_file_versions(const InputPlan& plan, const TradeInput& input);
-// Throws InputError if this host has a copy that differs from these versions.
-void compare_local_copies(const TradeInput& input, Bytes file_versions);
+// Throws InputError if this host has a copy that differs from these versions. It warns of an unreadable copy, and also
+// if no read has returned for `io_timeout_ns`.
+void compare_local_copies(const TradeInput& input, Bytes file_versions, Nanoseconds io_timeout_ns);
 
 }  // namespace rankscan::replay

@@ -51,12 +51,14 @@ void RangeHasher::append_bytes(Bytes bytes) noexcept {
   }
 }
 
-std::uint64_t RangeHasher::finish_range(const std::filesystem::path& path, std::uint64_t end) {
+std::uint64_t RangeHasher::finish_range(const std::filesystem::path& path, std::uint64_t end,
+                                        const ReadObserver& on_read) {
   if (offset_ >= end) return hash_;
   const File file = File::open_for_reading(path);
   WindowReader reader(file);
   for (std::uint64_t offset = offset_; offset < end; offset += kIoWindowBytes) {
     append_bytes(reader.read_range(offset, std::min<std::uint64_t>(kIoWindowBytes, end - offset)));
+    if (on_read) on_read();
   }
   return hash_;
 }
@@ -99,14 +101,15 @@ std::uint64_t FileVersion::combine_hashes() const noexcept {
 }
 
 std::uint64_t CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path,
-                                        const FileVersion& version, bool has_hashes) {
+                                        const FileVersion& version, bool has_hashes, const ReadObserver& on_read) {
   const std::scoped_lock lock(mutex_);
   const std::uint64_t content_signature = read_file_signature(path, false);
   const std::uint64_t signature = read_file_signature(path, has_hashes);
   const std::uint64_t version_hash = version.combine_hashes();
   if (signature == verified_signature_ && version_hash == verified_version_hash_) return signature;
   const auto is_equal = [&](const RangeVersion& range) {
-    return range.signature == signature || (has_hashes && hash_file_range(path, range.begin, range.end) == range.hash);
+    return range.signature == signature ||
+           (has_hashes && RangeHasher(range.begin).finish_range(path, range.end, on_read) == range.hash);
   };
   // If only the attributes change meanwhile, `signature` is outdated, and the next call hashes the ranges again.
   if (std::filesystem::file_size(path) != version.size || !std::ranges::all_of(version.ranges, is_equal) ||

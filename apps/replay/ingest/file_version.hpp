@@ -23,6 +23,9 @@ namespace rankscan::replay {
 // Whether no other machine can have this file, and its signature.
 [[nodiscard]] bool is_on_local_file_system(const std::filesystem::path& path);
 
+// Called after each read, if it is not empty.
+using ReadObserver = std::function<void()>;
+
 // Computes hash_file_range from the bytes that a parser reads anyway.
 class RangeHasher {
  public:
@@ -31,7 +34,8 @@ class RangeHasher {
   // Only the last call has no multiple of kInputPieceBytes.
   void append_bytes(Bytes bytes) noexcept;
   // Reads the bytes before `end` that have not been appended.
-  [[nodiscard]] std::uint64_t finish_range(const std::filesystem::path& path, std::uint64_t end);
+  [[nodiscard]] std::uint64_t finish_range(const std::filesystem::path& path, std::uint64_t end,
+                                           const ReadObserver& on_read = {});
 
  private:
   std::uint64_t offset_;
@@ -71,7 +75,7 @@ class CopyVerifier {
   // Throws InputError unless the whole copy has `version`. It reads the ranges that are from another copy, but only
   // once for each signature and version. Returns the copy's signature.
   std::uint64_t verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
-                            bool has_hashes);
+                            bool has_hashes, const ReadObserver& on_read = {});
 
  private:
   std::mutex mutex_;

@@ -61,11 +61,12 @@ void ClosingWrite::publish_books(std::string_view text) {
   if (staged_->try_publish(text)) published_hash_ = hash_closing_text(text);
 }
 
-bool ClosingWrite::confirm_books(std::uint64_t job_id) const {
+bool ClosingWrite::confirm_books(std::uint64_t job_id, bool may_be_moved) const {
   if (!staged_) return true;
   if (!published_hash_) return false;
   staged_->revoke_all_files(*published_hash_, job_id);
-  return read_closing_hash(staged_->get_target_path()).value_or(*published_hash_) == *published_hash_;
+  const std::optional<std::uint64_t> hash = read_closing_hash(staged_->get_target_path());
+  return hash ? hash == published_hash_ : may_be_moved;
 }
 
 LateClosingWrite::LateClosingWrite(const ReplayConfig& config) : write_(config) {
@@ -91,7 +92,7 @@ void LateClosingWrite::write_books(std::string_view text, std::uint64_t job_id) 
   const auto time = read_modification_time(write_.path_);
   if (!time || time == initial_time_) write_.publish_books(text);
   const bool is_confirmed =
-      write_.confirm_books(job_id) && resolve_symbolic_links(write_.path_) == write_.staged_->get_target_path();
+      write_.confirm_books(job_id, true) && resolve_symbolic_links(write_.path_) == write_.staged_->get_target_path();
   if (is_confirmed || is_delivered(hash_closing_text(text), job_id)) return;
   throw std::runtime_error(
       fmt::format("--closing {} or its directory has changed while this host ran; the file is not replaced, because a "

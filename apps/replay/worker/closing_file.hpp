@@ -23,8 +23,9 @@ class ClosingWrite {
   [[nodiscard]] bool is_regular_file() const { return staged_.has_value(); }
   // It has no effect if the attempt has been revoked.
   void publish_books(std::string_view text);
-  // Revokes all other writers. Returns false if this attempt was revoked, or if one of them has replaced its books.
-  [[nodiscard]] bool confirm_books(std::uint64_t job_id) const;
+  // Revokes all other writers. Returns false if this attempt was revoked, or its books have been replaced or
+  // removed. A script may move them only after the job's end, which is what `may_be_moved` states.
+  [[nodiscard]] bool confirm_books(std::uint64_t job_id, bool may_be_moved = false) const;
 
  private:
   friend class LateClosingWrite;

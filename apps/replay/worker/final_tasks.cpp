@@ -8,7 +8,6 @@
 
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
-#include "replay/input/books_file.hpp"
 #include "replay/worker/background_task.hpp"
 #include "replay/worker/closing_file.hpp"
 #include "system/clock.hpp"
@@ -48,6 +47,10 @@ void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
   }
 }
 
+void FinalTasks::run_task(std::function<void()> task) {
+  wait_for_all_hosts(task ? start_detached_task(std::move(task)).share() : std::shared_future<void>());
+}
+
 // Collective. `phase` owns its data, because it outlives a recovery. Returns whether all writers' books are confirmed.
 bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed) {
   if (is_writer) {
@@ -60,13 +63,12 @@ bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase, 
 }
 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
-void FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {
-  const bool is_writer = result != nullptr && !config_.closing_path.empty();
-  const std::string text = is_writer ? format_books_file(source.list_closing_books(result->books)) : "";
+void FinalTasks::write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts) {
+  const bool is_writer = text != nullptr && !config_.closing_path.empty();
   const auto write = std::make_shared<std::optional<ClosingWrite>>();
   const auto is_confirmed = std::make_shared<bool>(!is_writer);
   const auto stage_file = [write, config = config_] { write->emplace(config); };
-  const auto publish_books = [write, text, path = monitor_path_] {
+  const auto publish_books = [write, text = is_writer ? *text : "", path = monitor_path_] {
     ReplayMonitor monitor(path);
     const bool is_regular_file = write->value().is_regular_file();
     // A pipe must get the books once.
@@ -77,10 +79,12 @@ void FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
     *is_confirmed = write->value().confirm_books(job_id);
     if (*is_confirmed) ReplayMonitor(path).on_closing_file_written();
   };
+  inform_idle_hosts();
   for (int attempt = 0; attempt < kMaxClosingAttemptCount; ++attempt) {
     // The collective call that ends the first phase proves that the job was still running after each file was staged.
     if (run_closing_phase(is_writer, stage_file, *is_confirmed)) return;  // No host has --closing.
     run_closing_phase(is_writer, publish_books, *is_confirmed);
+    inform_idle_hosts();
     if (run_closing_phase(is_writer, confirm_books, *is_confirmed)) return;
   }
   throw std::runtime_error(fmt::format("other writers have interfered with {} attempts to write the file of --closing",

@@ -9,8 +9,6 @@
 #include "base/time.hpp"
 #include "rankscan/communicator.hpp"
 #include "replay/config.hpp"
-#include "replay/event_source.hpp"
-#include "replay/snapshot.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::replay {
@@ -28,8 +26,11 @@ class FinalTasks {
   void report_result(bool is_reporter, const std::function<void()>& write_result);
   // `check` runs once on a reporting rank, and owns its data.
   void check_output(bool is_reporter, std::function<void()> check);
-  // `result` is null except on a reporting rank.
-  void write_closing_file(const Snapshot* result, const EventSource& source);
+  // `text` is null except on a reporting rank. `inform_idle_hosts` is collective. It precedes the write, and is
+  // repeated afterwards for the hosts that have joined meanwhile.
+  void write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts);
+  // `task` owns its data, and is empty except on a reporting rank.
+  void run_task(std::function<void()> task);
 
  private:
   bool run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed);

@@ -9,11 +9,12 @@
 #include <utility>
 
 #include "rankscan/builtin_operators.hpp"
-#include "replay/ingest/copy_comparison.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/migration/shard_import.hpp"
+#include "replay/reconciliation/input_history.hpp"
+#include "replay/worker/notice_channel.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -24,22 +25,22 @@ constexpr std::uint64_t kMinCheckTaskEventCount = 1 << 20;
 }  // namespace
 
 InputStages::InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan,
-                         ReplayMonitor& monitor, TaskOptions callbacks, std::function<void(std::string_view)> on_notice)
+                         std::string notice_path, TaskOptions callbacks,
+                         std::function<void(std::string_view)> on_notice)
     : communicator_(communicator),
       config_(config),
       plan_(plan),
-      monitor_(monitor),
+      notice_path_(std::move(notice_path)),
       callbacks_(std::move(callbacks)),
       trade_input_(decode_trade_input(read_whole_file(config.trade_input_file))) {
   trade_input_.on_notice = std::move(on_notice);
 }
 
-std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_other_launchers) {
+std::shared_ptr<const IngestedInput> InputStages::prepare_event_set() {
   const InputForm form = config_.input_form;
-  auto input =
-      std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files(has_other_launchers)
-                                            : form == InputForm::kShards       ? open_shards()
-                                                                         : import_legacy_shards(has_other_launchers));
+  auto input = std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files()
+                                                     : form == InputForm::kShards       ? open_shards()
+                                                                                        : import_legacy_shards());
   if (input->is_temporary) temporary_sets_.push_back(input->events);
   try {
     if (!input->is_accepted) check_events(input);
@@ -83,7 +84,7 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .on_statistics = callbacks_.on_statistics};
 }
 
-IngestedInput InputStages::ingest_files(bool has_other_launchers) {
+IngestedInput InputStages::ingest_files() {
   // The step loop tells a run of this job from another one, but only after the conversion has changed the directory.
   const bool has_unresumed_run = plan_.has_run != 0 && plan_.is_resumed == 0;
   if (has_unresumed_run && plan_.has_event_set == 0) {
@@ -96,7 +97,9 @@ IngestedInput InputStages::ingest_files(bool has_other_launchers) {
   const bool has_unplanned_run = config_.stored_run.has_run && config_.stored_run.has_event_set &&
                                  config_.stored_run.event_identity_hash != plan_.kept_identity_hash &&
                                  plan_.kept_identity_hash != kAmbiguousIdentityHash;
-  options.replaces_other_set = !has_unresumed_run && !has_unplanned_run;
+  // Events that appear after the start of the only launcher are those of a concurrent job.
+  const bool may_have_earlier_set = plan_.has_event_set != 0 || plan_.has_run != 0 || has_other_launchers();
+  options.replaces_other_set = may_have_earlier_set && !has_unresumed_run && !has_unplanned_run;
   options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
   if (!has_unresumed_run && plan_.kept_identity_hash != 0) options.kept_identity_hash = plan_.kept_identity_hash;
   options.temporary_directory = config_.work_directory + "/converted.tmp";
@@ -109,14 +112,16 @@ IngestedInput InputStages::ingest_files(bool has_other_launchers) {
     return choose_default_step_count(config_.surcharge, event_count, std::max(book_count, opening_count),
                                      options.partition_count);
   };
-  options.accept_input = [this](const IngestedInput& input) {
+  options.accept_input = [&](const IngestedInput& input) {
+    if (is_of_release_0_4(input.read_metadata()))
+      trade_input_.on_notice(describe_release_0_4_input(options.directory.string()));
     try {
       return !check_metadata(std::make_shared<const IngestedInput>(input));
     } catch (const std::runtime_error&) {
       return false;  // The stage `check` meets it again, and reports it on all ranks.
     }
   };
-  if (has_other_launchers) options.on_copies_compared = [this] { monitor_.on_copies_compared(); };
+  if (has_other_launchers()) options.on_copies_compared = [this] { NoticeChannel(notice_path_).on_copies_compared(); };
   IngestedInput input = ingest_trades(communicator_, options);
   file_versions_ = std::exchange(input.file_versions, {});
   return input;
@@ -124,15 +129,14 @@ IngestedInput InputStages::ingest_files(bool has_other_launchers) {
 
 void InputStages::compare_late_copies() {
   if (file_versions_.empty()) return;
-  const auto is_compared = [this] { return monitor_.get_progress().has_compared_copies.load(); };
-  std::array<std::uint64_t, 1> has_late_host{is_compared() ? 0U : 1U};
+  NoticeChannel channel(notice_path_);
+  std::array<std::uint64_t, 1> has_late_host{channel.has_compared_copies() ? 0U : 1U};
   communicator_.all_reduce(has_late_host, has_late_host, make_max_operator<std::uint64_t>()).throw_if_failed();
   if (has_late_host[0] == 0) return;
   TaskOptions options = callbacks_;
   options.stage = "compare late copies";
   options.commit_results = [&](std::span<const TaskResult> /*results*/) {
-    if (!is_compared()) compare_local_copies(trade_input_, file_versions_);
-    monitor_.on_copies_compared();
+    channel.compare_copies(trade_input_, file_versions_, config_.io_timeout_ns);
   };
   run_tasks(
       communicator_, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, options);
@@ -148,14 +152,14 @@ IngestedInput InputStages::open_shards() {
   return describe_event_set(std::move(*events));
 }
 
-IngestedInput InputStages::import_legacy_shards(bool has_other_launchers) {
+IngestedInput InputStages::import_legacy_shards() {
   DataSetOptions options{callbacks_};
   options.directory = config_.work_directory + "/imported.tmp";
   options.copy_count = config_.output_copy_count;
   options.io_timeout = std::chrono::nanoseconds(config_.io_timeout_ns);
   const std::string& directory = config_.input.trade_file;
   IngestedInput input = import_shards(communicator_, directory, read_manifest_file(config_.manifest_file, directory),
-                                      std::move(options), has_other_launchers);
+                                      std::move(options), has_other_launchers());
   temporary_sets_.push_back(input.events);
   return input;
 }

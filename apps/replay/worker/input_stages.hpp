@@ -9,28 +9,30 @@
 #include "replay/ingest/ingest.hpp"
 #include "replay/input_check.hpp"
 #include "replay/worker/job_plan.hpp"
-#include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::replay {
 
 class InputStages {
  public:
-  // `communicator`, `config` and `monitor` outlive this object. `callbacks` has those of every stage.
-  InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan, ReplayMonitor& monitor,
+  // `communicator` and `config` outlive this object. `notice_path` is that of the NoticeChannel, or empty if the job
+  // has one launcher. `callbacks` has those of every stage.
+  InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan, std::string notice_path,
               TaskOptions callbacks, std::function<void(std::string_view)> on_notice);
 
   // Collective. The set has config.step_count steps and config.partition_count partitions, unless those are 0.
   // Throws Error or InputError on all ranks.
-  [[nodiscard]] std::shared_ptr<const IngestedInput> prepare_event_set(bool has_other_launchers);
+  [[nodiscard]] std::shared_ptr<const IngestedInput> prepare_event_set();
   // Collective. Compares the trade files of each host that has got its ranks after the conversion. Throws Error.
   void compare_late_copies();
+  [[nodiscard]] const std::vector<std::byte>& get_file_versions() const { return file_versions_; }
   // Every rank calls it after the job's last stage.
   void remove_temporary_sets() const;
 
  private:
-  [[nodiscard]] IngestedInput ingest_files(bool has_other_launchers);
+  [[nodiscard]] bool has_other_launchers() const { return !notice_path_.empty(); }
+  [[nodiscard]] IngestedInput ingest_files();
   [[nodiscard]] IngestedInput open_shards();
-  [[nodiscard]] IngestedInput import_legacy_shards(bool has_other_launchers);
+  [[nodiscard]] IngestedInput import_legacy_shards();
   [[nodiscard]] std::uint64_t select_step_count(const IngestedInput& input) const;
   [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input,
                                                std::uint64_t step_count);
@@ -41,7 +43,7 @@ class InputStages {
   Communicator& communicator_;
   const ReplayConfig& config_;
   JobPlan plan_;
-  ReplayMonitor& monitor_;
+  std::string notice_path_;
   TaskOptions callbacks_;
   TradeInput trade_input_;
   std::vector<std::byte> file_versions_;  // Empty unless a further host can have trade files.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/field_codec.hpp"
-#include "rankscan/builtin_operators.hpp"
 #include "system/file.hpp"
 
 namespace rankscan::replay {
@@ -50,8 +49,7 @@ std::vector<std::byte> broadcast_identity(Communicator& communicator, const Step
   std::vector<std::byte> bytes(offer.identity_bytes);
   if (bytes.empty()) return bytes;
   if (communicator.rank() == offer.rank) std::ranges::copy(identity, bytes.begin());
-  const std::span values(reinterpret_cast<std::uint8_t*>(bytes.data()), bytes.size());
-  communicator.all_reduce(values, values, make_bitwise_or_operator<std::uint8_t>()).throw_if_failed();
+  communicator.broadcast(bytes, static_cast<int>(offer.rank)).throw_if_failed();
   return bytes;
 }
 

@@ -18,8 +18,6 @@ namespace {
 
 // Staged files that remain are harmless, so a blocked disk delays the launcher's exit by no more than this.
 constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
-// One process converts and replays them within seconds.
-constexpr std::uint64_t kMaxRecomputedEventCount = 10'000'000;
 
 // `access` owns its data, because it outlives a timeout.
 void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
@@ -27,16 +25,16 @@ void access_closing_file(const ReplayConfig& config, std::function<void()> acces
   if (!run_with_timeout(std::move(access), config.io_timeout_ns)) throw_closing_timeout(config);
 }
 
-// Returns nullopt unless `agreed` has the books.
-std::optional<std::string> extract_books(const ResultSummary& agreed) {
-  const std::optional<std::vector<std::byte>> bytes = decompress_bytes(agreed.compressed_books);
+// Returns nullopt unless `compressed_books` has the books of `agreed`.
+std::optional<std::string> extract_books(Bytes compressed_books, const ResultSummary& agreed) {
+  const std::optional<std::vector<std::byte>> bytes = decompress_bytes(compressed_books);
   if (!bytes) return std::nullopt;
   std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
   return hash_closing_text(text) == agreed.books_hash ? std::optional(std::move(text)) : std::nullopt;
 }
 
 // `compressed_bytes` is the size of the compressed closing file of `books`.
-bool fits_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
+bool can_fit_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
   if (compressed_bytes <= kMaxSummaryBaseBooksBytes) return true;
   if (compressed_bytes > kMaxSummaryBooksBytes) return false;
   for (BookRow& book : books) {
@@ -47,43 +45,40 @@ bool fits_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
   return compress_bytes(std::as_bytes(std::span(text))).size() <= kMaxSummaryBaseBooksBytes;
 }
 
-[[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
+[[noreturn]] void throw_missing_events(const std::exception& cause) {
   throw InputError(
-      fmt::format("this host had no ranks at its end and lacks the events to recompute the "
-                  "books for {}; copy the closing file from a host that had ranks: {}",
-                  option, cause.what()));
+      fmt::format("this host had no ranks at its end and lacks the events for --verify: {}", cause.what()));
 }
 
-// Returns the text of the closing file.
-std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
-                            const std::function<InputConfig()>& prepare_input) try {
-  print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
+void verify_result(const ReplayConfig& config, const ResultSummary& agreed,
+                   const std::function<InputConfig()>& prepare_input) try {
+  print_diagnostic("recomputing the books with a sequential replay, for --verify");
   const InputConfig input = prepare_input();
   const Snapshot result = replay_sequentially(input, config.surcharge, agreed.step_count);
-  std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
+  const std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
   if (result.digest != agreed.digest || hash_closing_text(text) != agreed.books_hash) {
-    throw std::runtime_error(fmt::format(
-        "{}: the sequential replay on this host has the digest {:016x} or other books than the job, whose digest is "
-        "{:016x}",
-        option, result.digest, agreed.digest));
+    throw std::runtime_error(
+        fmt::format("--verify: the sequential replay on this host has the digest {:016x} or other books than the job, "
+                    "whose digest is {:016x}",
+                    result.digest, agreed.digest));
   }
-  return text;
 } catch (const InputError& error) {
-  throw_missing_events(option, error);
+  throw_missing_events(error);
 } catch (const std::system_error& error) {
-  throw_missing_events(option, error);
+  throw_missing_events(error);
 }
 
 }  // namespace
 
-ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
+ClosingBooks::ClosingBooks(std::vector<BookRow> books)
+    : text(format_books_file(books)),
+      compressed_text(compress_bytes(std::as_bytes(std::span(text)))),
+      fits_summary(can_fit_summary(std::move(books), compressed_text.size())) {}
+
+ResultSummary summarize_result(const Snapshot& result, const ClosingBooks& books, bool is_verified,
                                std::uint64_t job_id) {
-  std::vector<BookRow> books = source.list_closing_books(result.books);
-  const std::string text = format_books_file(books);
-  ResultSummary summary{result.digest, hash_closing_text(text), is_verified, result.step, job_id};
-  summary.event_count = source.get_event_count();
-  summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
-  if (!fits_summary(std::move(books), summary.compressed_books.size())) summary.compressed_books.clear();
+  ResultSummary summary{result.digest, hash_closing_text(books.text), is_verified, result.step, job_id};
+  if (books.fits_summary) summary.compressed_books = books.compressed_text;
   return summary;
 }
 
@@ -125,29 +120,25 @@ const LateClosingWrite& LauncherClosing::get_write() const {
   return write_.value();
 }
 
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing,
-                             const std::function<InputConfig()>& prepare_input) {
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, Bytes received_books,
+                             const LauncherClosing& closing, const std::function<InputConfig()>& prepare_input) {
   const auto is_file_missing = std::make_shared<bool>(false);
   if (!config.closing_path.empty()) {
     access_closing_file(config, [is_file_missing, write = closing.get_write(), agreed] {
       *is_file_missing = !write.is_delivered(agreed.books_hash, agreed.job_id);
     });
   }
-  const bool needs_closing_file = *is_file_missing;
-  std::optional<std::string> text = extract_books(agreed);
-  const bool needs_verification = config.is_verified && !agreed.is_verified;
-  if (needs_closing_file && !text && !needs_verification && agreed.event_count > kMaxRecomputedEventCount) {
+  if (config.is_verified && !agreed.is_verified) verify_result(config, agreed, prepare_input);
+  if (!*is_file_missing) return;
+  const std::optional<std::string> text =
+      extract_books(agreed.compressed_books.empty() ? received_books : agreed.compressed_books, agreed);
+  if (!text) {
     throw std::runtime_error(
-        fmt::format("this host had no ranks at its end, and does not recompute the books from {} events; copy the "
-                    "closing file from a host that had ranks",
-                    agreed.event_count));
+        "this host had no ranks at its end, and did not answer when the job sent the books; copy the closing file "
+        "from a host that had ranks");
   }
-  if ((needs_closing_file && !text) || needs_verification) {
-    text = recompute_books(config, agreed, needs_closing_file ? "--closing" : "--verify", prepare_input);
-  }
-  if (!needs_closing_file) return;
-  access_closing_file(
-      config, std::bind_front(&LateClosingWrite::write_books, closing.get_write(), text.value(), agreed.job_id));
+  access_closing_file(config,
+                      std::bind_front(&LateClosingWrite::write_books, closing.get_write(), *text, agreed.job_id));
 }
 
 }  // namespace rankscan::replay

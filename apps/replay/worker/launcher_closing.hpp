@@ -13,8 +13,16 @@
 
 namespace rankscan::replay {
 
-// It has the books themselves if they are small enough, for any host that ends without ranks.
-[[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
+// The text of a closing file, and how it reaches a host that ends without ranks.
+struct ClosingBooks {
+  explicit ClosingBooks(std::vector<BookRow> books);
+
+  std::string text;
+  std::vector<std::byte> compressed_text;
+  bool fits_summary = false;  // Otherwise it needs an IdleHostNotice.
+};
+
+[[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const ClosingBooks& books, bool is_verified,
                                              std::uint64_t job_id);
 
 // Throws if the directory of the closing file blocks for --io-timeout.
@@ -37,10 +45,10 @@ class LauncherClosing {
   std::exception_ptr staging_error_;
 };
 
-// For the launcher of a host that had no ranks when the job completed with the result `agreed`. If neither the job nor
-// `agreed` provides what `config` asks for, it recomputes the books from `prepare_input()`. Throws if it cannot, or if
-// it gets another result.
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing,
-                             const std::function<InputConfig()>& prepare_input);
+// For the launcher of a host that had no ranks when the job completed with the result `agreed`. `received_books` are
+// those of an IdleHostNotice, or empty. If only this host has --verify, it replays `prepare_input()`. Throws if it
+// lacks the books or the events, or gets another result.
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, Bytes received_books,
+                             const LauncherClosing& closing, const std::function<InputConfig()>& prepare_input);
 
 }  // namespace rankscan::replay

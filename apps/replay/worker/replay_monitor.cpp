@@ -14,12 +14,6 @@
 #include "base/field_codec.hpp"
 
 namespace rankscan::replay {
-namespace {
-
-// The memory is sparse. Each slot, after the progress, fits 65,536 books with symbols of 255 bytes.
-constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
-
-}  // namespace
 
 std::string format_result_summary(const ResultSummary& summary) {
   return fmt::format("{:02x}", fmt::join(encode_fields(summary), ""));
@@ -35,10 +29,12 @@ std::optional<ResultSummary> parse_result_summary(const std::string& text) {
   return decode_fields<ResultSummary>(bytes);
 }
 
-ReplayMonitor::ReplayMonitor()
-    : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes), state_file_(::memfd_create("replay-states", MFD_CLOEXEC)) {
+ReplayMonitor::ReplayMonitor(std::size_t max_result_bytes)
+    : memory_(sizeof(ReplayProgress) + 2 * max_result_bytes),
+      state_file_(::memfd_create("replay-states", MFD_CLOEXEC)) {
   if (!state_file_.is_open()) throw std::system_error(errno, std::generic_category(), "cannot create a file in memory");
   fmt::format_to(progress_.state_file_path.data(), "/proc/{}/fd/{}", ::getpid(), state_file_.get());
+  progress_.max_result_bytes = max_result_bytes;
   enter_stage("start");
 }
 
@@ -52,8 +48,9 @@ double ReplayMonitor::get_recovery_seconds() const noexcept {
 }
 
 void ReplayMonitor::write_result(const std::string& text) {
-  if (text.size() > kMaxResultBytes) {
-    throw std::length_error(fmt::format("the result has {} bytes; the limit is {}", text.size(), kMaxResultBytes));
+  if (text.size() > progress_.max_result_bytes) {
+    throw std::length_error(
+        fmt::format("the result has {} bytes; the limit is {}", text.size(), progress_.max_result_bytes));
   }
   const std::uint32_t slot = 1 - progress_.result.load().slot;
   text.copy(get_result_slot(slot), text.size());
@@ -66,7 +63,7 @@ std::string ReplayMonitor::read_result() const {
 }
 
 char* ReplayMonitor::get_result_slot(std::uint32_t slot) const noexcept {
-  return reinterpret_cast<char*>(&progress_ + 1) + slot * kMaxResultBytes;
+  return reinterpret_cast<char*>(&progress_ + 1) + slot * progress_.max_result_bytes;
 }
 
 void ReplayMonitor::write_summary(const ResultSummary& summary) {

@@ -48,15 +48,14 @@ struct ResultSummary {
   bool is_verified = false;      // On any host.
   std::uint64_t step_count = 0;  // The ranks may have taken it from another host's output directory.
   std::uint64_t job_id = 0;      // It is in the receipts of the closing file.
-  // The text of the closing file, compressed, or empty. It spares a host that has lost its ranks a sequential replay.
+  // The text of the closing file, compressed, or empty if it is too long.
   std::vector<std::byte> compressed_books{};
-  std::uint64_t event_count = 0;
-  std::vector<std::uint8_t> run_identity{};  // From ReplayWorkerOptions::encode_run_identity, with --output.
-  MarkerSummary marker{};                    // With --export.
+  std::vector<std::byte> run_identity{};  // From ReplayWorkerOptions::encode_run_identity, with --output.
+  MarkerSummary marker{};                 // With --export.
 
   static auto get_fields(auto& self) {
     return std::tie(self.digest, self.books_hash, self.is_verified, self.step_count, self.job_id, self.compressed_books,
-                    self.event_count, self.run_identity, self.marker);
+                    self.run_identity, self.marker);
   }
 };
 
@@ -102,12 +101,12 @@ struct ReplayProgress {
   std::atomic<bool> is_stopped;  // By SIGTERM or `rankscan stop`.
   std::atomic<bool> has_error;
   std::atomic<std::uint64_t> claimed_attempt_id;
+  std::size_t max_result_bytes;  // Of each slot. Both follow this structure.
   std::atomic<ResultLocation> result;
   std::atomic<bool> is_verification_required;  // A host that has had ranks in this job has --verify.
   std::atomic<Verification> verification;
   std::atomic<double> verify_seconds;
   std::array<char, 64> state_file_path;
-  std::atomic<bool> has_compared_copies;  // Of the trade files, with the versions that the job has converted.
   std::atomic<bool> has_closing_file;
   // Of the latest markers that this launcher's ranks may have written, as a ring.
   std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
@@ -126,7 +125,8 @@ struct ReplayProgress {
 
 class ReplayMonitor {
  public:
-  ReplayMonitor();
+  // The memory is sparse. The default fits 65,536 books with symbols of 255 bytes.
+  explicit ReplayMonitor(std::size_t max_result_bytes = std::size_t{48} << 20U);
   // `path` is get_path() of the launcher's monitor.
   explicit ReplayMonitor(const std::string& path);
 
@@ -170,8 +170,7 @@ class ReplayMonitor {
     progress_.partition_count = partition_count;
   }
 
-  // The process that runs this host's tasks calls these two.
-  void on_copies_compared() noexcept { progress_.has_compared_copies = true; }
+  // The process that runs this host's tasks calls it.
   void on_marker(std::uint64_t hash) noexcept {
     progress_.marker_hashes[progress_.marker_count++ % progress_.marker_hashes.size()] = hash;
   }

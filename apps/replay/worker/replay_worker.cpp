@@ -24,6 +24,7 @@
 #include "replay/worker/job_plan.hpp"
 #include "replay/worker/launcher_closing.hpp"
 #include "replay/worker/launcher_export.hpp"
+#include "replay/worker/notice_channel.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
 #include "replay/worker/replay_report.hpp"
@@ -112,8 +113,8 @@ class ReplayWorker {
     const auto print_notice = [this](std::string_view notice) {
       if (monitor_.claim_notices(communicator_.rank())) print_diagnostic(notice);
     };
-    input_stages_.emplace(communicator_, config_, plan, monitor_, make_stage_callbacks(), print_notice);
-    config_.input.event_set = input_stages_->prepare_event_set(options_.reports_on_each_host);
+    input_stages_.emplace(communicator_, config_, plan, options_.notice_path, make_stage_callbacks(), print_notice);
+    config_.input.event_set = input_stages_->prepare_event_set();
     config_.step_count = config_.input.event_set->events.get_step_count();
     config_.partition_count = config_.input.event_set->events.get_partition_count();
   }
@@ -201,7 +202,7 @@ class ReplayWorker {
   void claim_reporting() {
     const std::uint64_t attempt_id = communicator_.get_recovery_count() + 1;
     if (reported_attempt_id_ == attempt_id) return;
-    is_reporter_ = options_.reports_on_each_host ? monitor_.claim_attempt(attempt_id) : communicator_.rank() == 0;
+    is_reporter_ = has_other_launchers() ? monitor_.claim_attempt(attempt_id) : communicator_.rank() == 0;
     if (is_reporter_) reported_attempt_id_ = attempt_id;
   }
 
@@ -226,6 +227,8 @@ class ReplayWorker {
     agree_on_verification();
     claim_reporting();
     if (is_reporter_) monitor_.on_start(first_step);
+    // The idle hosts then compare their copies during the steps.
+    if (is_reporter_ && has_other_launchers()) NoticeChannel(options_.notice_path).publish_notice(make_notice());
     if (!std::exchange(is_timer_started_, true)) {
       progress_bar_.reset();  // That of an earlier stage lacks the partition count.
       timer_.start();
@@ -264,7 +267,9 @@ class ReplayWorker {
     const EventSource& source = rules_->get_source();
     const apps::LoopReport report =
         apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0);
+    std::optional<ClosingBooks> books;  // On a reporting rank.
     final_tasks_.report_result(is_reporter_, [&] {
+      books.emplace(source.list_closing_books(result.books));
       nlohmann::ordered_json object = apps::convert_to_json(report);
       object.update(describe_result(summary, result));
       monitor_.write_result(dump_json(object));
@@ -278,7 +283,7 @@ class ReplayWorker {
     if (samples_) verify_result(result);
     const auto write_closing_file = [&] {
       enter_stage("closing");
-      final_tasks_.write_closing_file(is_reporter_ ? &result : nullptr, source);
+      final_tasks_.write_closing_file(books ? &books->text : nullptr, [&] { inform_idle_hosts(books); });
     };
     std::optional<ExportSummary> exported;
     if (config_.export_directory.empty()) {
@@ -286,13 +291,30 @@ class ReplayWorker {
     } else {
       exported = export_result(write_closing_file);
     }
-    if (is_reporter_) write_summary(result, exported);
+    if (books) write_summary(result, *books, exported);
     is_complete_ = true;
   }
 
-  void write_summary(const Snapshot& result, const std::optional<ExportSummary>& exported) {
+  [[nodiscard]] bool has_other_launchers() const { return !options_.notice_path.empty(); }
+
+  [[nodiscard]] IdleHostNotice make_notice() const {
+    return {input_stages_ ? input_stages_->get_file_versions() : std::vector<std::byte>()};
+  }
+
+  // Collective. Throws InputError on a reporting rank if an idle host has a differing copy of a trade file.
+  void inform_idle_hosts(const std::optional<ClosingBooks>& books) {
+    if (!has_other_launchers()) return;
+    if (!books) return final_tasks_.run_task({});
+    IdleHostNotice notice = make_notice();
+    if (!books->fits_summary) notice.compressed_books = books->compressed_text;
+    if (notice.file_versions.empty() && notice.compressed_books.empty()) return final_tasks_.run_task({});
+    const auto channel = std::make_shared<NoticeChannel>(options_.notice_path);
+    final_tasks_.run_task([channel, id = channel->publish_notice(notice)] { channel->wait_for_verdict(id); });
+  }
+
+  void write_summary(const Snapshot& result, const ClosingBooks& books, const std::optional<ExportSummary>& exported) {
     const EventSource& source = rules_->get_source();
-    ResultSummary summary = summarize_result(result, source, samples_.has_value(), communicator_.get_job_id());
+    ResultSummary summary = summarize_result(result, books, samples_.has_value(), communicator_.get_job_id());
     if (!config_.output_directory.empty()) summary.run_identity = options_.encode_run_identity(config_, source);
     if (exported) summary.marker = summarize_marker(*exported);
     monitor_.on_export_audited(summary.marker.hash);

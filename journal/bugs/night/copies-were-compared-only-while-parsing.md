@@ -9,7 +9,7 @@
 | A copy in an unreadable directory was skipped without the promised warning, and an unreadable file failed the job | Availability meant that the path exists, and any error meant absence | It means that the host may read the file. The survey warns of each error but `ENOENT` | `Night.AHostThatMayNotReadItsCopiesWarnsOfEach` |
 | Copies on squashfs, erofs, virtiofs or FUSE with equal inodes and times were not hashed (only read, not reproduced on two machines) | Any type but seven local ones counted as shared | Only the network file systems that the output also knows count as shared | `FileVersion.OnlyANetworkFileSystemCountsAsShared` |
 
-**Open.** A host that has no ranks in the conversion and none at the end is not compared (`KnownIssueNightWithLateCopy`). Only a rank reads files for the job, and I found no cheap way around that:
+A host that has no ranks in the conversion and none at the end was not compared at first. It now gets [a notice](../../decisions/notices-to-idle-hosts.md). These options were rejected:
 
 | Option | Why not |
 |---|---|

@@ -16,4 +16,5 @@
 
 **Open.**
 - An export of 0.4.0 has no record of its plan, so a repair of the planning host still replaces its gathered files, with a warning (`KnownIssueGatheredExport`). Its marker lacks the ranges.
-- Under `rankscan run`, a host without ranks keeps its stale marker (`KnownIssueExportJob`). That launcher does not know the export directory. No fix was attempted.
+
+The stale marker of a host without ranks under `rankscan run` has [its own entry](../../decisions/notices-to-idle-hosts.md).

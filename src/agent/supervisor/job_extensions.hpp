@@ -5,6 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "agent/notice_handlers.hpp"
+
 namespace rankscan::agent {
 
 struct JobExtensions {
@@ -13,6 +15,7 @@ struct JobExtensions {
   std::function<std::string()> read_result_summary;
   std::function<void(const std::string&)> write_result_summary;
   std::optional<std::string> executable;  // If given, the first argument is only the ranks' argv[0].
+  std::optional<NoticeHandlers> notices;  // Only for a launcher with one agent.
 };
 
 }  // namespace rankscan::agent

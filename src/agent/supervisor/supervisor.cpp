@@ -38,6 +38,7 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
     context_.memory.get_completion_flag() = true;
     termination_.on_declaration(read_result_summary());
   };
+  options.notices = context_.extensions.notices;
   if (job_.node_count > 0) {
     if (options.durable_state.membership) job_status_.record_membership();
     options.on_membership = [this](const protocol::Membership& /*membership*/) { job_status_.record_membership(); };

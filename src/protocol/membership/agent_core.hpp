@@ -72,6 +72,7 @@ class AgentCore {
     return context_.failed_subgroup_ranks.contains(job_rank);
   }
   [[nodiscard]] const HostCondition& get_condition() const { return tracker_.get_condition(); }
+  [[nodiscard]] Nanoseconds get_split_timeout() const { return context_.get_split_timeout(); }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] HostedCommunicator& get_job() const { return *communicators_.at(0); }
   // Null if no communicator's current epoch has this identifier.

@@ -1,11 +1,6 @@
 #include "protocol/termination/end_announcer.hpp"
 
 namespace rankscan::protocol {
-namespace {
-
-constexpr std::size_t kMaxSenderCount = 3;
-
-}  // namespace
 
 std::vector<Peer> list_informed_hosts(const Membership& membership, int host_id, std::size_t sender_count) {
   std::vector<Peer> candidates;

@@ -6,7 +6,9 @@
 
 namespace rankscan::protocol {
 
-// The idle and lost hosts that the host `host_id` informs, if each is informed by `sender_count` hosts (at most 3).
+inline constexpr std::size_t kMaxSenderCount = 3;
+
+// The idle and lost hosts that the host `host_id` informs, if each is informed by `sender_count` hosts.
 std::vector<Peer> list_informed_hosts(const Membership& membership, int host_id, std::size_t sender_count = 1);
 
 class EndAnnouncer {

@@ -10,6 +10,7 @@
 
 #include "launcher/job_output.hpp"
 #include "replay/hash.hpp"
+#include "replay/path_fault.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -230,25 +231,61 @@ TEST_F(KnownIssueGatheredExport, ItOutlastsTheRepairWithoutARecordOfItsPlan) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_count, 0), "removed_count");
 }
 
-using KnownIssueExportJob = ExportJob;
-
-// The launcher of `rankscan run` does not know its program's export directory, and starts no rank on this host.
-TEST_F(KnownIssueExportJob, AHostWithoutRanksKeepsNoStaleMarker) {
-  start_job();
-  for (const fs::path& path : expect_all_rows()) {
-    for (const fs::path& file : list_data_files(path)) remove(file);
+// One rank repeats the export of three hosts from all their output, and host 2 is its spare.
+class ExportJobWithSpare : public ExportJob {
+ protected:
+  void SetUp() override {
+    if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+    ExportJob::SetUp();
   }
-  const std::string stale_marker = read_file(get_export_path(2) / "_export.json");
-  ++job_count;
-  for (const int host : {0, 1}) start_host(host, "marker", "--start-timeout 1s");
-  ASSERT_TRUE(wait_until([&] { return exists(get_path("hold")); }));
-  start_host(2, "", "--start-timeout 1s");
-  ASSERT_TRUE(wait_until([&] { return hosts[2]->read_standard_error().find("as a spare") != std::string::npos; }));
-  remove(get_path("hold"));
-  expect_all_rows({0, 1});
-  const bool keeps_stale_marker = hosts[2]->wait().exit_status == 0 && exists(get_export_path(2) / "_export.json") &&
-                                  read_file(get_export_path(2) / "_export.json") == stale_marker;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_stale_marker), "keeps_stale_marker");
+
+  ProcessResult repeat_export(const std::vector<std::string>& spare_program) {
+    start_job();
+    for (const fs::path& path : expect_all_rows()) {
+      for (const fs::path& file : list_data_files(path)) remove(file);
+    }
+    stale_marker = read_file(get_export_path(2) / "_export.json");
+    const auto wrapper = PathFault{"block", "pread", "output-0/part-"}.make_wrapper(get_path("blocked"));
+    start_launcher(0, "--node-rank 0", make_records_command(0), wrapper);
+    EXPECT_TRUE(wait_until([&] { return exists(get_path("blocked")); }));
+    start_launcher(2, "--spare", spare_program);
+    EXPECT_TRUE(wait_until([&] { return hosts[2]->read_standard_error().find("as a spare") != std::string::npos; }));
+    remove(get_path("blocked"));
+    expect_all_rows({0});
+    EXPECT_NE(read_file(get_export_path(0) / "_export.json"), stale_marker);
+    return hosts[2]->wait();
+  }
+
+  [[nodiscard]] std::vector<std::string> make_records_command(int host) const {
+    return make_rankscan_command(
+        "records --export-format csv",
+        {get_output_path(0), get_output_path(1), get_output_path(2), "--export", get_export_path(host)});
+  }
+
+  std::string stale_marker;
+
+ private:
+  void start_launcher(int host, const std::string& role, std::vector<std::string> program,
+                      std::vector<std::string> command = {}) {
+    program.insert(program.begin(), {"--key-file", key_file, "--state-directory", get_path("state"), "--"});
+    std::ranges::move(make_rankscan_command(fmt::format("run -n 1 --nodes 1 --job-name records --rendezvous {} {}",
+                                                        make_rendezvous(9500), role),
+                                            program),
+                      std::back_inserter(command));
+    hosts[host] = std::make_unique<Subprocess>(command);
+  }
+};
+
+TEST_F(ExportJobWithSpare, AHostWithoutRanksKeepsNoStaleMarker) {
+  const ProcessResult result = repeat_export(make_records_command(2));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_file(get_export_path(2) / "_export.json"), read_file(get_export_path(0) / "_export.json"));
+}
+
+TEST_F(ExportJobWithSpare, ItFailsIfAScriptHidesItsDirectory) {
+  const ProcessResult result = repeat_export({"sh", "-c", "exit 1"});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("the job is complete, but this host had no ranks at its end"));
 }
 
 TEST_F(ExportJob, HostsWithDifferentRunsExportNothing) {

@@ -8,6 +8,7 @@
 
 #include "harness/directory_content.hpp"
 #include "launcher/job_output.hpp"
+#include "replay/path_fault.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -78,6 +79,46 @@ TEST_F(KeptFiles, AHostWithoutRanksFailsOnlyBesideTheShardsOfAnotherConversion) 
   EXPECT_THAT(result.standard_error, HasSubstr("has the shards of another conversion"));
   EXPECT_EQ(result.standard_output, "");
   EXPECT_EQ(read_directory_content(get_path("other")), content);
+}
+
+TEST_F(KeptFiles, AConversionFailsForTheDifferingCopyOfAHostWithoutRanks) {
+  std::string trades = read_file(trades_);
+  const auto start_launcher = [&](const std::string& role, const std::string& name) {
+    create_directory(get_path(name));
+    std::ofstream(get_path(name) / "trades.csv") << trades;
+    std::vector<std::string> command = make_rankscan_command(
+        fmt::format("convert -n 2 --nodes 2 {} --rendezvous {} --state-directory state", role, make_rendezvous()),
+        {"--key-file", key_file_, "trades.csv", "shards"});
+    command.insert(command.begin(), {"env", "-C", get_path(name)});
+    return std::make_unique<Subprocess>(command);
+  };
+  const auto first_host = start_launcher("--node-rank 0", "first");
+  trades[trades.size() - 2] ^= 1;
+  const auto spare = start_launcher("--spare", "spare");
+  ASSERT_TRUE(wait_until([&] { return spare->read_standard_error().find("host 1") != std::string::npos; }));
+  trades = read_file(trades_);
+  const auto second_host = start_launcher("--node-rank 1", "second");
+  for (Subprocess* const host : {first_host.get(), second_host.get()}) {
+    const ProcessResult result = host->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("which has no ranks: trades.csv has changed"));
+  }
+}
+
+TEST_F(KeptFiles, AReplayKeepsTheEventsOfAConcurrentJob) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  std::vector<std::string> command =
+      PathFault{"block", "open", "trades.csv", "replay-worker"}.make_wrapper(get_path("blocked"));
+  std::ranges::move(make_rankscan_command("replay -n 3", {"--trades", trades_, "--output", get_path("output")}),
+                    std::back_inserter(command));
+  Subprocess slow_job(command);
+  ASSERT_TRUE(wait_until([&] { return exists(get_path("blocked")); }));
+  ASSERT_EQ(run_rankscan("replay -n 2", {"--trades", trades_, "--output", get_path("output")}).exit_status, 0);
+  const DirectoryContent content = read_directory_content(get_path("output/events"));
+  remove(get_path("blocked"));
+  const ProcessResult result = slow_job.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(read_directory_content(get_path("output/events")), content);
 }
 
 using KnownIssueKeptFiles = KeptFiles;

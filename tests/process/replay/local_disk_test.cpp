@@ -605,9 +605,12 @@ TEST_F(LocalDisks, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved) {
   for (const int host : {2, 3}) start_host(host, "--timeout 30s");
   ASSERT_TRUE(wait_until([&] { return exists(path); }));
   join_spare("--closing " + path.string());
-  rename(path, moved_path);
+  ::kill(hosts[kSpare]->get_pid(), SIGSTOP);  // Its agent still learns the outcome.
   EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
-  for (const auto& [host, process] : hosts) EXPECT_EQ(process->wait().exit_status, 0);
+  for (int host = 0; host < kHostCount; ++host) EXPECT_EQ(hosts[host]->wait().exit_status, 0);
+  rename(path, moved_path);
+  ::kill(hosts[kSpare]->get_pid(), SIGCONT);
+  EXPECT_EQ(hosts[kSpare]->wait().exit_status, 0);
   EXPECT_FALSE(exists(path));
   run_replay("-n 1 " + workload, {"--closing", path});
   EXPECT_EQ(read_file(path), read_file(moved_path));

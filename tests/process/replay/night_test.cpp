@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "launcher/job_output.hpp"
+#include "replay/path_fault.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -380,10 +381,19 @@ TEST_F(Night, ExportFilesThatAreLostWhileTheBooksAreWrittenAreWrittenAgain) {
   expect_complete_night();
 }
 
+TEST_F(Night, AClosingFileThatIsRemovedBeforeTheEndIsWrittenAgain) {
+  block_closing_file(2);
+  start_hosts();
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  remove(get_path(0, "closing.csv"));
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(2, "closing.csv")});
+  expect_complete_night();
+}
+
 // Host 2 starts with a corrected copy, after the other two have converted the files.
 class NightWithLateCopy : public Night {
  protected:
-  void start_late_host() {
+  void start_late_host(const std::string& options = "") {
     for (int file = 0; file < kFileCount; ++file) std::ofstream(get_path(0, get_file_name(file))) << make_trades(file);
     std::string trades = make_trades(5);
     trades[trades.size() - 2] ^= 1;
@@ -391,7 +401,7 @@ class NightWithLateCopy : public Night {
     block_closing_file(0);
     for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
     ASSERT_TRUE(wait_until([&] { return exists(get_path(1, "closing.csv")); }));
-    start_host(2, "--start-timeout 1s");
+    start_host(2, "--start-timeout 1s " + options);
     ASSERT_TRUE(wait_for_message(2, "waits as a spare"));
   }
 };
@@ -403,14 +413,25 @@ TEST_F(NightWithLateCopy, ItFailsTheJobOnceItsHostHasRanks) {
   expect_failed_night("part-5.csv has changed while it was read, or its copies");
 }
 
-using KnownIssueNightWithLateCopy = NightWithLateCopy;
-
-// Only a rank can read a file for the job.
-TEST_F(KnownIssueNightWithLateCopy, ItFailsTheJobAlthoughItsHostNeverHasRanks) {
+TEST_F(NightWithLateCopy, ItFailsTheJobAlthoughItsHostNeverHasRanks) {
   start_late_host();
   fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
-  const int exit_status = launchers_[0]->wait().exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "Which is: 0");
+  for (const auto& [host, launcher] : launchers_) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("part-5.csv has changed while it was read, or its copies")) << host;
+    EXPECT_FALSE(exists(get_path(host, "export/_export.json"))) << host;
+  }
+}
+
+TEST_F(NightWithLateCopy, ABlockedReadOfItDelaysTheJobOnlyForTheIoTimeout) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  wrappers_["2"] = PathFault{"block", "pread", "part-5.csv"}.make_wrapper(get_path("fault", "marker"));
+  start_late_host("--io-timeout 1s");
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(0, "closing.csv")});
+  EXPECT_EQ(launchers_[0]->wait().exit_status, 0);
+  EXPECT_TRUE(wait_for_message(2, "a read of this host's trade files has blocked for 1"));
+  remove(get_path("fault", "marker"));
 }
 
 // After a complete night, hosts 0 and 1 run a further job, which host 2 joins only as a spare.

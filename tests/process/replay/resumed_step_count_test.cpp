@@ -97,7 +97,7 @@ TEST_P(ReplacementStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepC
   }
 }
 
-// With a position limit the books depend on the step count, and the spare has to recompute them for its closing file.
+// With a position limit the books depend on the step count.
 TEST_F(ResumedStepCount, AnEmptyDirectoryAndASpareTakeTheStoredStepCountOfARunWithAPositionLimit) {
   const std::string limit = "--position-limit 500 --surcharge-bps 1 ";
   const std::filesystem::path path = directory.get_path();

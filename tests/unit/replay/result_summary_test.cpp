@@ -3,15 +3,12 @@
 
 #include <random>
 
-#include "replay/input/books_file.hpp"
-#include "replay/sequential_replay.hpp"
 #include "replay/worker/launcher_closing.hpp"
-#include "unit/replay/reconciliation/converted_files.hpp"
 
 namespace rankscan::replay::test {
 namespace {
 
-// The summary of a night that opens with books whose hashes are random.
+// The summary of books whose hashes are random.
 ResultSummary summarize_books(std::size_t book_count, std::size_t reversal_count) {
   std::mt19937_64 generator(book_count);
   std::vector<BookRow> books;
@@ -20,11 +17,7 @@ ResultSummary summarize_books(std::size_t book_count, std::size_t reversal_count
         BookRow{.name = fmt::format("S{}", index), .last_event_hash = generator(), .last_trade_hash = generator()});
     while (book.reversal_ids.size() < reversal_count) book.reversal_ids.push_back(generator());
   }
-  const InputDirectory directory;
-  const InputConfig config{
-      .trade_file = directory.write_file("events", store_files({"symbol,side,quantity,price\nA,buy,1,5\n"})),
-      .opening_file = directory.write_file("opening", format_books_file(books))};
-  return summarize_result(replay_sequentially(config), EventSource(config), false, 1);
+  return summarize_result({}, ClosingBooks(std::move(books)), false, 1);
 }
 
 TEST(ResultSummary, TradeAndReversalHashesHaveTheirOwnLimit) {

@@ -102,11 +102,11 @@ TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
   }
 }
 
-TEST_F(LauncherWithoutRanks, DoesNotRecomputeTheBooksOfALargeNight) {
+TEST_F(LauncherWithoutRanks, FailsAtOnceWithoutTheBooks) {
   config.closing_path = directory.get_path() / "books.csv";
   const LauncherClosing closing(config, true);
   const auto prepare_input = []() -> InputConfig { throw std::logic_error("the input was read"); };
-  EXPECT_THAT([&] { run_final_tasks_locally(config, {.event_count = 1'000'000'000}, closing, prepare_input); },
+  EXPECT_THAT([&] { run_final_tasks_locally(config, {}, {}, closing, prepare_input); },
               ThrowsMessage<std::runtime_error>(HasSubstr("copy the closing file from a host that had ranks")));
 }
 

@@ -1,0 +1,49 @@
+#include "cli/replay_extensions.hpp"
+
+#include <memory>
+
+#include "replay/reconciliation/intermediate_codec.hpp"
+#include "replay/worker/notice_channel.hpp"
+#include "replay/worker/replay_monitor.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+// An agent does not inherit the launcher's mapping, so the result opens the memory at its first call.
+template <typename Memory>
+auto open_lazily(const std::string& path) {
+  return [path, memory = std::make_shared<std::optional<Memory>>()]() -> Memory& {
+    return *memory ? **memory : memory->emplace(path);
+  };
+}
+
+}  // namespace
+
+agent::JobExtensions make_summary_extensions(const std::string& monitor_path) {
+  const auto get_monitor = open_lazily<replay::ReplayMonitor>(monitor_path);
+  const auto read_summary = [get_monitor] {
+    const std::optional<replay::ResultSummary> summary = get_monitor().read_summary();
+    return summary ? replay::format_result_summary(*summary) : "the job is complete";
+  };
+  const auto write_summary = [get_monitor](const std::string& text) {
+    if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
+  };
+  return {.read_result_summary = read_summary, .write_result_summary = write_summary};
+}
+
+agent::NoticeHandlers make_notice_handlers(const std::string& channel_path,
+                                           std::function<replay::TradeInput()> read_input, Nanoseconds io_timeout_ns) {
+  const auto get_channel = open_lazily<replay::NoticeChannel>(channel_path);
+  const auto process_notice = [channel_path, read_input = std::move(read_input), io_timeout_ns](Bytes bytes) {
+    const auto notice = replay::decode_intermediate<replay::IdleHostNotice>(bytes);
+    replay::NoticeChannel channel(channel_path);
+    if (!notice.compressed_books.empty()) channel.write_received_books(notice.compressed_books);
+    if (!notice.file_versions.empty()) channel.compare_copies(read_input(), notice.file_versions, io_timeout_ns);
+  };
+  return {.take_notice = [get_channel] { return get_channel().take_notice(); },
+          .record_verdict = [get_channel](const auto& objection) { get_channel().record_verdict(objection); },
+          .record_no_receivers = [get_channel] { get_channel().record_no_receivers(); },
+          .process_notice = process_notice};
+}
+
+}  // namespace rankscan::cli

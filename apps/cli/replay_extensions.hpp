@@ -1,0 +1,21 @@
+// What the agents do for the ranks of `replay`, `convert` and `records --export`.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "agent/supervisor/job_extensions.hpp"
+#include "base/time.hpp"
+#include "replay/input/trade_input.hpp"
+
+namespace rankscan::cli {
+
+// They pass the ResultSummary of a ReplayMonitor to the monitors of all hosts.
+[[nodiscard]] agent::JobExtensions make_summary_extensions(const std::string& monitor_path);
+
+// For the NoticeChannel at `channel_path`. `read_input` returns this host's trade files, and owns its data.
+[[nodiscard]] agent::NoticeHandlers make_notice_handlers(const std::string& channel_path,
+                                                         std::function<replay::TradeInput()> read_input,
+                                                         Nanoseconds io_timeout_ns);
+
+}  // namespace rankscan::cli

@@ -1,0 +1,25 @@
+// How a built-in program uses the notices of protocol/termination/idle_host_notice.hpp. All run in the agent's process.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace rankscan::agent {
+
+struct NoticeHandlers {
+  // Returns the latest notice of this host's ranks, unless it has returned that one last.
+  std::function<std::optional<std::vector<std::byte>>()> take_notice;
+  // With NoticeSender::get_verdict() for that notice. A further idle host makes the verdict absent again.
+  std::function<void(const std::optional<std::string>&)> record_verdict;
+  // This host informs no idle host, so its ranks need not wait.
+  std::function<void()> record_no_receivers;
+  // On an idle host, on a thread of its own and for one notice at a time. It objects by an exception, and must return
+  // even if a disk blocks.
+  std::function<void(Bytes)> process_notice;
+};
+
+}  // namespace rankscan::agent

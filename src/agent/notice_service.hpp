@@ -1,0 +1,38 @@
+// Connects the state machines of protocol/termination/idle_host_notice.hpp to the agent's socket and its
+// NoticeHandlers.
+#pragma once
+
+#include <future>
+
+#include "agent/agent_socket.hpp"
+#include "protocol/membership/formation.hpp"
+#include "protocol/termination/idle_host_notice.hpp"
+
+namespace rankscan::agent {
+
+class NoticeService {
+ public:
+  // The arguments outlive the service. It does nothing without AgentOptions::notices.
+  NoticeService(const AgentOptions& options, AgentSocket& socket, const protocol::Formation& job);
+
+  void on_message(Nanoseconds now, const protocol::Address& source, const protocol::NoticeMessage& message);
+  void on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+
+ private:
+  void follow_membership(Nanoseconds now);
+  void process_notices(const NoticeHandlers& handlers);
+
+  const std::optional<NoticeHandlers>& handlers_;
+  AgentSocket& socket_;
+  const protocol::Formation& job_;
+  protocol::NoticeSender sender_;
+  protocol::NoticeReceiver receiver_;
+  std::shared_ptr<const protocol::Membership> membership_;
+  Nanoseconds poll_time_ = kNever;
+  std::uint64_t processed_id_ = 0;  // Of the notice of the next field.
+  std::future<void> processing_;
+};
+
+}  // namespace rankscan::agent
