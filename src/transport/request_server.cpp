@@ -1,9 +1,10 @@
 #include "transport/request_server.hpp"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -12,12 +13,15 @@
 #include <system_error>
 
 #include "system/clock.hpp"
+#include "system/polling.hpp"
 #include "system/timespec.hpp"
 
 namespace rankscan::transport {
 namespace {
 
 constexpr Nanoseconds kIdleTimeoutNs = 60'000'000'000;
+constexpr Nanoseconds kIdleCheckIntervalNs = 10'000'000'000;
+constexpr int kWorkerTimeoutMs = 2000;
 // A client has this long to send its first request, or to take a reply, before another may replace it.
 constexpr Nanoseconds kEvictionDelayNs = 1'000'000'000;
 constexpr Nanoseconds kGreetingTimeoutNs = 2'000'000'000;
@@ -31,6 +35,11 @@ constexpr std::byte kRefusal{1};
 
 void set_socket_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof value);
+}
+
+FileDescriptor check_descriptor(int descriptor) {
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "cannot start a request server");
+  return FileDescriptor(descriptor);
 }
 
 std::vector<std::byte> make_reply(const RequestHandler& handle_request, Bytes request) {
@@ -69,29 +78,46 @@ RequestServer::RequestServer(FileDescriptor listener, const protocol::Key& key, 
     : listener_(std::move(listener)),
       key_(key),
       handle_request_(std::move(handle_request)),
-      max_connection_count_(max_connection_count),
       max_request_bytes_(max_request_bytes),
-      acceptor_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
+      poller_(check_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
+      stop_event_(check_descriptor(::eventfd(0, EFD_CLOEXEC))),
+      max_connection_count_(max_connection_count) {
+  watch_descriptor(poller_.get(), stop_event_.get());
+  acceptor_ = std::jthread([this](const std::stop_token& stop_token) { accept_connections(stop_token); });
+}
 
 RequestServer::~RequestServer() {
   acceptor_.request_stop();
   ::shutdown(listener_.get(), SHUT_RDWR);
   acceptor_.join();
-  for (const Connection& connection : connections_) ::shutdown(connection.socket.get(), SHUT_RDWR);
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  ::eventfd_write(stop_event_.get(), 1);
+  for (const auto& [descriptor, connection] : connections_) ::shutdown(descriptor, SHUT_RDWR);
+  changed_.wait(lock, [this] { return workers_.empty(); });
+}
+
+void RequestServer::set_max_connection_count(std::size_t count) {
+  const std::scoped_lock lock(mutex_);
+  max_connection_count_ = count;
 }
 
 void RequestServer::accept_connections(const std::stop_token& stop_token) {
   // The kernel keeps a silent connection for a second, so a client's greeting usually arrives before its acceptance.
   set_socket_option(listener_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
-  while (!stop_token.stop_requested()) {
+  for (Nanoseconds check_time = 0; !stop_token.stop_requested();) {
     std::vector<pollfd> entries;
     entries.reserve(pending_connections_.size() + 1);
     for (const PendingConnection& pending : pending_connections_) entries.push_back({pending.socket.get(), POLLIN});
     entries.push_back({listener_.get(), POLLIN});
     const Nanoseconds now = get_monotonic_time();
-    const timespec timeout = to_timespec(pending_connections_.empty() ? 0 : pending_connections_[0].deadline - now);
-    if (::ppoll(entries.data(), entries.size(), pending_connections_.empty() ? nullptr : &timeout, nullptr) < 0)
-      continue;
+    if (now >= check_time) {
+      close_idle_connections(now);
+      check_time = now + kIdleCheckIntervalNs;
+    }
+    const Nanoseconds deadline = pending_connections_.empty() ? check_time : pending_connections_[0].deadline;
+    const timespec timeout = to_timespec(deadline - now);
+    if (::ppoll(entries.data(), entries.size(), &timeout, nullptr) < 0) continue;
     for (std::size_t index = 0; index < pending_connections_.size(); ++index) {
       if (entries[index].revents != 0) check_greeting(std::move(pending_connections_[index].socket), stop_token);
     }
@@ -131,54 +157,107 @@ void RequestServer::check_greeting(FileDescriptor socket, const std::stop_token&
 void RequestServer::wait_for_free_connection(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
-    connections_.remove_if([](const Connection& connection) { return connection.is_closed; });
     if (connections_.size() < max_connection_count_) return;
-    const Connection& oldest = *std::ranges::min_element(connections_, {}, &Connection::eviction_time);
-    if (oldest.eviction_time <= get_monotonic_time()) ::shutdown(oldest.socket.get(), SHUT_RDWR);
+    const auto oldest =
+        std::ranges::min_element(connections_, {}, [](const auto& entry) { return entry.second.eviction_time; });
+    if (oldest->second.eviction_time <= get_monotonic_time()) ::shutdown(oldest->first, SHUT_RDWR);
+    keep_worker_waiting();
     changed_.wait_for(lock, kRetryInterval);
   }
 }
 
-void RequestServer::start_connection(FileDescriptor socket) {
-  Connection& connection = connections_.emplace_back();
-  connection.socket = std::move(socket);
-  set_eviction_delay(connection, kEvictionDelayNs);
-  try {
-    connection.thread = std::jthread([this, &connection] { serve_connection(connection); });
-  } catch (const std::system_error&) {
-    connections_.pop_back();
+// The handshake does not wait, because the client's greeting has arrived and the send buffer is empty.
+void RequestServer::start_connection(FileDescriptor socket) try {
+  const int descriptor = socket.get();
+  Connection connection{SecureStream::accept(std::move(socket), key_, {.idle_timeout_ns = 0}),
+                        get_monotonic_time() + kEvictionDelayNs};
+  const std::scoped_lock lock(mutex_);
+  watch_connection(connections_.emplace(descriptor, std::move(connection)).first->second, EPOLL_CTL_ADD);
+  keep_worker_waiting();
+} catch (const StreamError&) {
+  return;
+}
+
+void RequestServer::close_idle_connections(Nanoseconds now) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [descriptor, connection] : connections_) {
+    if (connection.is_idle && now - connection.eviction_time > kIdleTimeoutNs) ::shutdown(descriptor, SHUT_RDWR);
   }
 }
 
-void RequestServer::serve_connection(Connection& connection) {
+void RequestServer::watch_connection(Connection& connection, int operation) {
+  const int descriptor = connection.stream.get_descriptor();
+  connection.is_idle = true;
+  epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.fd = descriptor}};
+  if (::epoll_ctl(poller_.get(), operation, descriptor, &event) != 0) connections_.erase(descriptor);
+}
+
+// A handler may wait for the request of another connection.
+void RequestServer::keep_worker_waiting() {
+  if (waiting_worker_count_ > 0) return;
+  const auto worker = workers_.emplace(workers_.end());
   try {
-    const WaitLimit limit{kIdleTimeoutNs};
-    SecureStream stream =
-        SecureStream::accept(FileDescriptor(::fcntl(connection.socket.get(), F_DUPFD_CLOEXEC, 0)), key_, limit);
-    while (true) {
-      const std::size_t length = stream.receive_length(max_request_bytes_, limit);
-      std::vector<std::byte> buffer = request_buffers_.take_buffer();
-      const Bytes request = stream.receive_body(length, buffer, limit);
-      set_eviction_delay(connection, kNever);
-      const std::vector<std::byte> reply = make_reply(handle_request_, request);
-      request_buffers_.return_buffer(std::move(buffer));
-      set_eviction_delay(connection, kEvictionDelayNs);
-      stream.send_message(reply, limit);
-      set_eviction_delay(connection, 0);
-    }
-  } catch (const std::exception&) {
-    // Every connection ends this way. A client that still needs a reply asks again, or asks another host.
-    ::shutdown(connection.socket.get(), SHUT_RDWR);
+    *worker = std::jthread(&RequestServer::run_worker, this, worker);
+    ++waiting_worker_count_;
+  } catch (const std::system_error&) {
+    workers_.erase(worker);  // The next request or connection tries again.
   }
-  const std::lock_guard lock(mutex_);
-  connection.is_closed = true;
-  changed_.notify_one();
+}
+
+void RequestServer::run_worker(std::list<std::jthread>::iterator worker) {
+  std::jthread previous_worker;
+  while (true) {
+    epoll_event event{};
+    const int event_count = ::epoll_wait(poller_.get(), &event, 1, kWorkerTimeoutMs);
+    std::unique_lock lock(mutex_);
+    if (is_stopping_ || (event_count == 0 && waiting_worker_count_ > 1)) {
+      --waiting_worker_count_;
+      previous_worker = std::exchange(exited_worker_, std::move(*worker));
+      workers_.erase(worker);
+      changed_.notify_one();
+      return;
+    }
+    if (event_count <= 0) continue;
+    const int descriptor = event.data.fd;
+    --waiting_worker_count_;
+    keep_worker_waiting();
+    Connection& connection = connections_.at(descriptor);
+    connection.is_idle = false;
+    lock.unlock();
+    const bool is_usable = serve_request(connection);
+    lock.lock();
+    ++waiting_worker_count_;
+    if (is_usable) {
+      connection.eviction_time = get_monotonic_time();
+      watch_connection(connection, EPOLL_CTL_MOD);
+    } else {
+      // A forked child may have a copy of the descriptor.
+      ::shutdown(descriptor, SHUT_RDWR);
+      connections_.erase(descriptor);
+    }
+    changed_.notify_one();
+  }
+}
+
+bool RequestServer::serve_request(Connection& connection) try {
+  const WaitLimit limit{kIdleTimeoutNs};
+  const std::size_t length = connection.stream.receive_length(max_request_bytes_, limit);
+  std::vector<std::byte> buffer = request_buffers_.take_buffer();
+  const Bytes request = connection.stream.receive_body(length, buffer, limit);
+  set_eviction_delay(connection, kNever);
+  const std::vector<std::byte> reply = make_reply(handle_request_, request);
+  request_buffers_.return_buffer(std::move(buffer));
+  set_eviction_delay(connection, kEvictionDelayNs);
+  connection.stream.send_message(reply, limit);
+  return true;
+} catch (const std::exception&) {
+  // Every connection ends this way. A client that still needs a reply asks again, or asks another host.
+  return false;
 }
 
 void RequestServer::set_eviction_delay(Connection& connection, Nanoseconds delay_ns) {
   const std::lock_guard lock(mutex_);
   connection.eviction_time = add_duration(get_monotonic_time(), delay_ns);
-  changed_.notify_one();
 }
 
 }  // namespace rankscan::transport

@@ -1,10 +1,11 @@
-// Answers requests on secure streams, with one thread for each connection, and a bounded number of both.
+// Answers requests on secure streams, with a bounded number of connections. Only a request in progress has a thread.
 #pragma once
 
 #include <condition_variable>
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -45,15 +46,16 @@ class RequestServer {
   // Closes all connections, and waits for the running handlers.
   ~RequestServer();
 
+  void set_max_connection_count(std::size_t count);
+
  private:
   struct Connection {
-    FileDescriptor socket;  // A duplicate of the stream's, so that shutdown() cannot reach a reused descriptor.
+    SecureStream stream;
     Nanoseconds eviction_time = kNever;  // From then on, a new connection may replace it.
-    bool is_closed = false;
-    std::jthread thread;
+    bool is_idle = false;  // poller_ watches it.
   };
 
-  // Its greeting has not arrived yet. It has no thread, and does not count against max_connection_count_.
+  // Its greeting has not arrived yet. It does not count against max_connection_count_.
   struct PendingConnection {
     FileDescriptor socket;
     Nanoseconds deadline = 0;
@@ -64,19 +66,32 @@ class RequestServer {
   void check_greeting(FileDescriptor socket, const std::stop_token& stop_token);
   void wait_for_free_connection(const std::stop_token& stop_token);
   void start_connection(FileDescriptor socket);
-  void serve_connection(Connection& connection);
+  void close_idle_connections(Nanoseconds now);
+  void run_worker(std::list<std::jthread>::iterator worker);
+  // Returns false if the connection must be closed.
+  bool serve_request(Connection& connection);
   void set_eviction_delay(Connection& connection, Nanoseconds delay_ns);
+  // These need the mutex.
+  void keep_worker_waiting();
+  void watch_connection(Connection& connection, int operation);
 
   FileDescriptor listener_;
   protocol::Key key_;
   RequestHandler handle_request_;
-  std::size_t max_connection_count_;
   std::size_t max_request_bytes_;
   BufferPool request_buffers_;
-  std::mutex mutex_;  // Guards eviction_time and is_closed. Only acceptor_ changes the list itself.
-  std::condition_variable changed_;
-  std::list<Connection> connections_;
+  FileDescriptor poller_;      // It gives each readable connection to one worker, which alone may then remove it.
+  FileDescriptor stop_event_;  // It wakes all workers.
   std::deque<PendingConnection> pending_connections_;  // The oldest is the first. Only acceptor_ uses them.
+
+  std::mutex mutex_;  // Guards the rest, and all but the stream of each connection.
+  std::condition_variable changed_;
+  std::size_t max_connection_count_;
+  std::map<int, Connection> connections_;  // By descriptor.
+  std::list<std::jthread> workers_;
+  std::size_t waiting_worker_count_ = 0;
+  std::jthread exited_worker_;  // The next one to exit joins it.
+  bool is_stopping_ = false;
   std::jthread acceptor_;
 };
 

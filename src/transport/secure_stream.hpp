@@ -53,6 +53,8 @@ class SecureStream {
   static SecureStream accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit,
                              std::uint64_t max_bytes_per_key = kMaxBytesPerKey);
 
+  [[nodiscard]] int get_descriptor() const noexcept { return socket_.get(); }
+
   void send_message(Bytes message, const WaitLimit& limit) { send_parts({&message, 1}, limit); }
   // Sends their concatenation as one message.
   void send_parts(std::span<const Bytes> parts, const WaitLimit& limit);

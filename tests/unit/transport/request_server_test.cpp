@@ -7,7 +7,9 @@
 
 #include <array>
 #include <atomic>
+#include <filesystem>
 #include <future>
+#include <latch>
 #include <random>
 
 #include "system/polling.hpp"
@@ -246,6 +248,31 @@ TEST_F(RequestServerTest, ClientsBeyondTheLimitWaitForTheirTurn) {
   clients.clear();
   server_.reset();
   EXPECT_EQ(request_count_, 40);
+}
+
+TEST_F(RequestServerTest, AnIdleConnectionHasNoThread) {
+  constexpr int kConnectionCount = 200;
+  const auto count_threads = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); };
+  start_server(kConnectionCount);
+  const std::ptrdiff_t thread_count = count_threads();
+  std::vector<SecureStream> streams;
+  while (streams.size() < kConnectionCount) expect_echo(streams.emplace_back(connect_client()), "text");
+  EXPECT_LT(count_threads(), thread_count + kConnectionCount / 2);
+}
+
+TEST_F(RequestServerTest, HandlersMayWaitForTheRequestsOfAllOtherConnections) {
+  constexpr int kConnectionCount = 40;
+  std::latch arrivals(kConnectionCount);
+  handle_request_ = [&](Bytes request) {
+    arrivals.arrive_and_wait();
+    return std::vector(request.begin(), request.end());
+  };
+  start_server(kConnectionCount);
+  std::vector<SecureStream> streams;
+  while (streams.size() < kConnectionCount) streams.push_back(connect_client());
+  for (SecureStream& stream : streams) stream.send_message({}, kLimit);
+  for (SecureStream& stream : streams) EXPECT_EQ(stream.receive_message(1, kLimit).size(), 1);
+  server_.reset();
 }
 
 TEST(SecureStream, AWaitEndsAtItsTimeoutOrOnAStopRequest) {
