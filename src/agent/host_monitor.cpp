@@ -40,6 +40,7 @@ void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   const bool is_in_stage = epoch.get_region().get_loop_signals().get_count(LoopSignal::kInStage) > 0;
   // The samples of a stage would make every host seem idle at the start of a loop.
   if (std::exchange(is_in_stage_, is_in_stage) && !is_in_stage) load_ = {};
+  if (is_in_stage) stage_work_ = epoch.get_region().get_stage_work().load_work();
   sample_load(now, epoch);
   steal_.on_tick(now);
   if (is_in_stage) sample_time_ = now;
@@ -80,6 +81,7 @@ void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch) {
 protocol::HostActivity HostMonitor::describe_activity() const {
   protocol::HostActivity activity{.busy_percent = load_.get_average_busy_percent(), .load = load_.get_load()};
   activity.stolen_percent = steal_.get_percent();
+  if (is_in_stage_) activity.stage_work = stage_work_;
   if (const auto straggler = stragglers_.find_costliest_rank()) {
     activity.late_rank = straggler->rank;
     activity.late_percent = static_cast<std::uint8_t>(straggler->cost_percent);

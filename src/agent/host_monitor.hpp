@@ -52,6 +52,7 @@ class HostMonitor {
   Nanoseconds load_sample_time_ = 0;
   protocol::LoadMeter load_;
   bool is_in_stage_ = false;
+  StageWork stage_work_;
   StealMeter steal_;
 };
 

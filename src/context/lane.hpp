@@ -10,6 +10,7 @@
 #include "context/batch_chain.hpp"
 #include "context/host_description.hpp"
 #include "context/lane_types.hpp"
+#include "context/stage_work.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::detail {
@@ -63,6 +64,10 @@ class Lane {
   [[nodiscard]] HostDescription describe_host() const;
   // True once the agent has begun to end the epoch, so that the next call will fail. It only reads shared memory.
   [[nodiscard]] bool is_epoch_ending() const;
+  // For the leader of a host's stages.
+  void publish_stage_work(const StageWork& work) const;
+  // While it is false, this rank sleeps in its waits at once.
+  void set_spinning_enabled(bool is_enabled) const;
   // For a wait outside any call. Returns the result of ConnectOptions::on_idle, or true without one.
   [[nodiscard]] bool run_idle_callback() const;
   // False if the communicator's last call has failed or is incomplete.

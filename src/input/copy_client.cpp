@@ -1,40 +1,78 @@
 #include "input/copy_client.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <condition_variable>
 #include <functional>
 
 #include "base/duration.hpp"
+#include "base/field_codec.hpp"
 #include "system/clock.hpp"
-#include "transport/request_server.hpp"
 
 namespace rankscan::input {
 namespace {
 
-constexpr std::size_t kMaxIdleStreamCount = 192;  // A leader sends each chunk to all hosts.
 constexpr Nanoseconds kSuspicionNs = 10'000'000'000;
 constexpr std::chrono::milliseconds kMaxPause{250};
 
+bool is_transfer(std::span<const Bytes> parts) {
+  RequestTrailer trailer;
+  return parts.back().size() >= sizeof trailer && FieldReader(parts.back().last(sizeof trailer)).read(trailer) &&
+         trailer.kind != RequestKind::kLeader;
+}
+
 }  // namespace
+
+std::size_t reserve_connections(std::size_t host_count) {
+  constexpr std::size_t kOtherDescriptorCount = 512;
+  // For chunks, for reads, and for the requests of a stage.
+  constexpr std::size_t kConnectionsPerHost = 3;
+  // For the readers among the other hosts' ranks, if the limit already allows it.
+  constexpr std::size_t kPreferredCount = 4096;
+  const std::size_t required_count = kConnectionsPerHost * host_count;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{std::min<rlim_t>(kOtherDescriptorCount + 2 * required_count, limit.rlim_max), limit.rlim_max};
+  if (required_count > transport::RequestServer::kMaxConnectionCount && raised.rlim_cur > limit.rlim_cur &&
+      ::setrlimit(RLIMIT_NOFILE, &raised) == 0) {
+    limit = raised;
+  }
+  const std::size_t count = (std::max<std::size_t>(limit.rlim_cur, kOtherDescriptorCount) - kOtherDescriptorCount) / 2;
+  return std::clamp(count, transport::RequestServer::kMaxConnectionCount, std::max(required_count, kPreferredCount));
+}
+
+void CopyClient::set_max_idle_stream_count(std::size_t count) {
+  const std::scoped_lock lock(mutex_);
+  max_idle_stream_count_ = count;
+}
 
 std::optional<transport::SecureStream> CopyClient::take_idle_stream(const protocol::Key& key) {
   const std::scoped_lock lock(mutex_);
-  const auto entry = std::ranges::find(idle_streams_, key, &IdleStream::key);
-  if (entry == idle_streams_.end()) return std::nullopt;
-  transport::SecureStream stream = std::move(entry->stream);
-  idle_streams_.erase(entry);
+  const auto entry = idle_stream_index_.lower_bound(key);
+  if (entry == idle_stream_index_.end() || entry->first != key) return std::nullopt;
+  transport::SecureStream stream = std::move(entry->second->stream);
+  idle_streams_.erase(entry->second);
+  idle_stream_index_.erase(entry);
   return stream;
 }
 
 std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream stream, const protocol::Key& key,
                                                      std::span<const Bytes> parts, const transport::WaitLimit& limit) {
+  const WorkMeter::TransferStart start = work_meter_.begin_transfer(get_monotonic_time());
   std::vector<std::byte> reply = transport::send_request_parts(stream, parts, kMaxMessageBytes, limit);
+  if (is_transfer(parts)) {
+    std::size_t byte_count = reply.size();
+    for (const Bytes part : parts) byte_count += part.size();
+    work_meter_.finish_transfer(get_monotonic_time(), start, key, byte_count);
+  }
   const std::scoped_lock lock(mutex_);
   failure_times_.erase(key);
-  if (idle_streams_.size() == kMaxIdleStreamCount) idle_streams_.pop_front();
-  idle_streams_.push_back({key, std::move(stream)});
+  for (; idle_streams_.size() >= max_idle_stream_count_; idle_streams_.pop_front()) {
+    idle_stream_index_.erase(idle_stream_index_.lower_bound(idle_streams_.front().key));
+  }
+  idle_stream_index_.emplace(key, idle_streams_.insert(idle_streams_.end(), {key, std::move(stream)}));
   return reply;
 }
 

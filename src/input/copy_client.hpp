@@ -1,7 +1,7 @@
 // One process's connections to the servers of other hosts, and its transfers that wait for a host or a disk.
 #pragma once
 
-#include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -9,14 +9,20 @@
 
 #include "input/copy_protocol.hpp"
 #include "input/host_layout.hpp"
+#include "input/work_meter.hpp"
 #include "storage/io/io_watchdog.hpp"
-#include "transport/secure_stream.hpp"
+#include "transport/request_server.hpp"
 
 namespace rankscan::input {
+
+// The connections that a leader of a job of `host_count` hosts may keep in each direction. It raises the process's soft
+// limit of descriptors if that is too low for them, as far as the hard limit allows.
+std::size_t reserve_connections(std::size_t host_count);
 
 // Thread-safe.
 class CopyClient {
  public:
+  void set_max_idle_stream_count(std::size_t count);
   // `request` ends with a RequestTrailer. Throws transport::StreamError or transport::RequestRefusal.
   std::vector<std::byte> send_request(const ServerAddress& server, std::uint32_t link_local_interface, Bytes request,
                                       const transport::WaitLimit& limit) {
@@ -25,6 +31,7 @@ class CopyClient {
   // The same for the concatenation of `parts`.
   std::vector<std::byte> send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
                                             std::span<const Bytes> parts, const transport::WaitLimit& limit);
+  [[nodiscard]] WorkMeter& get_work_meter() noexcept { return work_meter_; }
   // True if the server's latest request has failed, and not long ago.
   [[nodiscard]] bool is_suspected(const ServerAddress& server) const;
 
@@ -43,12 +50,16 @@ class CopyClient {
     transport::SecureStream stream;
   };
 
+  // Returns the oldest one.
   [[nodiscard]] std::optional<transport::SecureStream> take_idle_stream(const protocol::Key& key);
   std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key,
                                            std::span<const Bytes> parts, const transport::WaitLimit& limit);
 
+  WorkMeter work_meter_;
   mutable std::mutex mutex_;
-  std::deque<IdleStream> idle_streams_;  // The oldest first.
+  std::size_t max_idle_stream_count_ = transport::RequestServer::kMaxConnectionCount;
+  std::list<IdleStream> idle_streams_;                                               // The oldest first.
+  std::multimap<protocol::Key, std::list<IdleStream>::iterator> idle_stream_index_;  // Equal keys have the same order.
   std::map<protocol::Key, Nanoseconds> failure_times_;
   std::map<const void*, std::string> blocked_transfers_;
   std::vector<std::weak_ptr<storage::IoWatchdog>> read_watchdogs_;

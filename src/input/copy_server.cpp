@@ -1,7 +1,6 @@
 #include "input/copy_server.hpp"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <map>
 #include <mutex>
@@ -60,16 +59,6 @@ RequestTrailer read_trailer(Bytes request) {
   if (request.size() < sizeof trailer) throw RequestRefusal("the request is truncated");
   FieldReader(request.last(sizeof trailer)).read(trailer);
   return trailer;
-}
-
-// The coordinator of a stage has a connection to each host, and a connection takes two descriptors.
-std::size_t choose_max_connection_count() {
-  constexpr std::size_t kOtherDescriptorCount = 512;
-  constexpr std::size_t kMaxCount = 4096;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const std::size_t count = (std::max<std::size_t>(limit.rlim_cur, kOtherDescriptorCount) - kOtherDescriptorCount) / 2;
-  return std::clamp(count, transport::RequestServer::kMaxConnectionCount, kMaxCount);
 }
 
 }  // namespace
@@ -136,7 +125,7 @@ CopyServer::CopyServer(const detail::HostDescription& host)
   const storage::IoThread::Ticket ticket = thread_.submit_task([&] {
     enter_host_thread(host.resources);
     state_->server.emplace(std::move(listener), address_.key, std::bind_front(&State::handle_request, state_.get()),
-                           choose_max_connection_count(), kMaxMessageBytes);
+                           transport::RequestServer::kMaxConnectionCount, kMaxMessageBytes);
   });
   while (!thread_.wait_for_task(ticket, kCloseTimeout)) {
   }
@@ -146,6 +135,8 @@ CopyServer::~CopyServer() {
   state_->stop_source.request_stop();
   thread_.try_wait_for_task(thread_.submit_task([state = state_] { state->server.reset(); }), kCloseTimeout);
 }
+
+void CopyServer::set_max_connection_count(std::size_t count) { state_->server.value().set_max_connection_count(count); }
 
 void CopyServer::add_set(std::uint64_t set_id, std::weak_ptr<SetFiles> files) {
   const std::scoped_lock lock(state_->mutex);

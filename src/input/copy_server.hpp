@@ -26,6 +26,7 @@ class CopyServer {
   ~CopyServer();
 
   [[nodiscard]] const ServerAddress& get_address() const noexcept { return address_; }
+  void set_max_connection_count(std::size_t count);
   void add_set(std::uint64_t set_id, std::weak_ptr<SetFiles> files);
   void set_group(std::uint64_t run_id, std::weak_ptr<LeaderGroup> group);
 

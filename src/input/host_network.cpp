@@ -174,6 +174,9 @@ void HostNetwork::hold_election(HostRounds& rounds) {
   const Candidacy own{process_id_, previous && previous->is_leader, previous && previous->is_deputy, has_known_sets()};
   election_ = elect_leaders(rounds, own, [&] {
     if (!server_) server_ = std::make_shared<CopyServer>(detail::Lane(rounds.get_communicator()).describe_host());
+    const std::size_t connection_count = reserve_connections(rounds.get_communicator().get_host_count());
+    server_->set_max_connection_count(connection_count);
+    client_->set_max_idle_stream_count(connection_count);
     return server_->get_address();
   });
 }

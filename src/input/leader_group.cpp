@@ -11,8 +11,8 @@ namespace rankscan::input {
 namespace {
 
 constexpr std::chrono::milliseconds kBatchInterval{50};
-// A request for messages is answered without any after this many intervals, so that its connection is not idle.
-constexpr int kMaxBatchIntervalCount = 10;
+// A request for messages is answered without any after this time, so that its connection is not idle.
+constexpr std::chrono::seconds kMaxFetchTime{2};
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20U;
 // The rounds notice a paused host. This only replaces a connection that has broken silently.
 constexpr Nanoseconds kIdleTimeoutNs = 10'000'000'000;
@@ -92,7 +92,7 @@ void LeaderGroup::fetch_messages() try {
   enter_host_thread(layout_->own_host.resources);
   Request request{Request::Kind::kFetch, layout_->own_index};
   for (bool is_finished = false; !is_finished;) {
-    auto messages = decode_message<std::vector<Message>>(send_request((layout_->own_index - 1) / kFanOut, request));
+    auto messages = decode_message<std::vector<Message>>(send_request(get_parent_index(), request));
     request.index += messages.size();
     is_finished = !messages.empty() && messages.back().is_last;
     const std::scoped_lock lock(mutex_);
@@ -105,6 +105,8 @@ void LeaderGroup::fetch_messages() try {
 }
 
 void LeaderGroup::append_message(Message message) {
+  const auto has_all_messages = [this](const auto& child) { return child.second == get_end_index(); };
+  if (message.is_urgent || std::ranges::any_of(child_indices_, has_all_messages)) message_added_.notify_all();
   const bool is_urgent = messages_.emplace_back(std::move(message)).is_urgent;
   if (!is_urgent) return;
   urgent_end_index_ = get_end_index();
@@ -134,19 +136,24 @@ std::vector<std::byte> LeaderGroup::take_message() {
   return bytes;
 }
 
-bool LeaderGroup::wait_for_message(std::chrono::nanoseconds timeout) {
+std::unique_lock<std::mutex> LeaderGroup::wait_until(const std::function<bool()>& is_ready,
+                                                     const std::function<void()>& on_wait) {
+  const auto has_ended = [&] { return is_ready() || fetch_error_; };
   std::unique_lock lock(mutex_);
-  const bool has_ended = changed_.wait_for(lock, stop_source_.get_token(), timeout,
-                                           [this] { return next_index_ < get_end_index() || fetch_error_; });
-  throw_if_cancelled();
-  return has_ended;
-}
-
-std::vector<std::byte> LeaderGroup::receive_message() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, stop_source_.get_token(), [this] { return next_index_ < get_end_index() || fetch_error_; });
+  while (on_wait && !changed_.wait_for(lock, stop_source_.get_token(), kLeaderPollInterval, has_ended)) {
+    throw_if_cancelled();
+    lock.unlock();
+    on_wait();
+    lock.lock();
+  }
+  changed_.wait(lock, stop_source_.get_token(), has_ended);
   throw_if_cancelled();
   if (fetch_error_) std::rethrow_exception(fetch_error_);
+  return lock;
+}
+
+std::vector<std::byte> LeaderGroup::receive_message(const std::function<void()>& on_wait) {
+  const std::unique_lock lock = wait_until([this] { return next_index_ < get_end_index(); }, on_wait);
   return take_message();
 }
 
@@ -159,9 +166,23 @@ std::optional<std::vector<std::byte>> LeaderGroup::try_receive_message() {
 
 std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own,
                                                               const std::function<void()>& on_wait) {
-  send_request(0, {Request::Kind::kGather, layout_->own_index, sent_gather_count_++, 0, std::move(own)});
-  while (on_wait && !wait_for_message(kLeaderPollInterval)) on_wait();
-  return decode_message<std::vector<std::vector<std::byte>>>(receive_message());
+  std::unique_lock lock = wait_until([this] { return child_values_.size() == child_indices_.size(); }, on_wait);
+  const std::map<std::size_t, std::vector<std::byte>> child_values = std::exchange(child_values_, {});
+  const std::uint64_t gather_index = gather_count_++;
+  lock.unlock();
+  std::vector<HostValue> values{{layout_->own_index, std::move(own)}};
+  for (const auto& [child, bytes] : child_values) {
+    std::ranges::move(decode_message<std::vector<HostValue>>(bytes), std::back_inserter(values));
+  }
+  if (is_coordinator()) {
+    std::vector<std::vector<std::byte>> ordered_values(layout_->leaders.size());
+    for (HostValue& value : values) ordered_values.at(value.host_index) = std::move(value.bytes);
+    post_message(encode_fields(ordered_values), true);
+  } else {
+    send_request(get_parent_index(),
+                 {Request::Kind::kGather, layout_->own_index, gather_index, 0, encode_fields(values)});
+  }
+  return decode_message<std::vector<std::vector<std::byte>>>(receive_message(on_wait));
 }
 
 void LeaderGroup::begin_service(Service service) {
@@ -178,8 +199,8 @@ std::optional<std::vector<std::byte>> LeaderGroup::call_service(std::vector<std:
 
 std::vector<std::byte> LeaderGroup::handle_request(Bytes bytes) {
   const std::optional<Request> request = decode_fields<Request>(bytes);
-  if (!request || request->host_index >= layout_->leaders.size() ||
-      (request->kind != Request::Kind::kFetch && !is_coordinator())) {
+  if (!request || request->host_index == 0 || request->host_index >= layout_->leaders.size() ||
+      (request->kind == Request::Kind::kCall ? 0 : (request->host_index - 1) / kFanOut) != layout_->own_index) {
     throw transport::RequestRefusal("the request of a stage is invalid");
   }
   return answer_request(*request);
@@ -193,14 +214,12 @@ std::vector<std::byte> LeaderGroup::answer_request(const Request& request) {
 
 std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
   std::unique_lock lock(mutex_);
-  const auto child = child_indices_.find(request.host_index);
-  if (child == child_indices_.end()) throw transport::RequestRefusal("the request of a stage is invalid");
-  child->second = std::clamp(request.index, child->second, get_end_index());
+  std::uint64_t& child_index = child_indices_.at(request.host_index);
+  child_index = std::clamp(request.index, child_index, get_end_index());
   drop_delivered_messages();
   const std::stop_token stop_token = stop_source_.get_token();
-  for (int count = 0; count < kMaxBatchIntervalCount; ++count) {
-    changed_.wait_for(lock, stop_token, kBatchInterval, [&] { return request.index < urgent_end_index_; });
-    if (request.index < get_end_index()) break;
+  if (message_added_.wait_for(lock, stop_token, kMaxFetchTime, [&] { return request.index < get_end_index(); })) {
+    message_added_.wait_for(lock, stop_token, kBatchInterval, [&] { return request.index < urgent_end_index_; });
   }
   // The child may have repeated this request on another connection, and gone on.
   if (request.index < first_index_) return {};
@@ -216,13 +235,8 @@ std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
 // No leader begins a gather before the previous one has finished, so another index belongs to a repeated request.
 std::vector<std::byte> LeaderGroup::answer_gather(const Request& request) {
   const std::scoped_lock lock(mutex_);
-  if (request.index == finished_gather_count_) gathered_bytes_.try_emplace(request.host_index, request.body);
-  if (gathered_bytes_.size() == layout_->leaders.size()) {
-    std::vector<std::vector<std::byte>> values;
-    for (auto& [host_index, bytes] : std::exchange(gathered_bytes_, {})) values.push_back(std::move(bytes));
-    ++finished_gather_count_;
-    append_message({encode_fields(values), true});
-  }
+  if (request.index == gather_count_) child_values_.try_emplace(request.host_index, request.body);
+  if (child_values_.size() == child_indices_.size()) changed_.notify_all();
   return encode_fields(true);
 }
 

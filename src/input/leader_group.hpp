@@ -1,6 +1,7 @@
 // The communication among the hosts' leaders during one run, over TCP. The leader of host 0 is the coordinator: it
-// answers requests, and orders the messages that all leaders receive. Those travel down a tree, so that no host sends
-// a message more than kFanOut times. The group detects no failure. The ranks' rounds do that, and then cancel it.
+// answers requests, and orders the messages that all leaders receive. Those travel down a tree, and the values of a
+// gather travel up, so that neither costs a host more than kFanOut requests. The group detects no failure. The ranks'
+// rounds do that, and then cancel it.
 #pragma once
 
 #include <chrono>
@@ -50,6 +51,7 @@ class LeaderGroup {
   ~LeaderGroup() { cancel(); }
 
   [[nodiscard]] bool is_coordinator() const noexcept { return layout_->own_index == 0; }
+  [[nodiscard]] WorkMeter& get_work_meter() const noexcept { return client_->get_work_meter(); }
 
   // Collective. Returns all leaders' values, by host index. It calls `on_wait` periodically while it waits for them.
   template <typename Value>
@@ -84,7 +86,7 @@ class LeaderGroup {
   std::optional<std::vector<std::byte>> call_service(std::vector<std::byte> request);
   // On the coordinator, from any thread. A message that is not urgent waits for others, for some tens of milliseconds.
   void post_message(std::vector<std::byte> bytes, bool is_urgent);
-  std::vector<std::byte> receive_message();
+  std::vector<std::byte> receive_message(const std::function<void()>& on_wait = {});
   std::optional<std::vector<std::byte>> try_receive_message();
 
   void sleep_for(std::chrono::nanoseconds duration);
@@ -101,6 +103,12 @@ class LeaderGroup {
  private:
   struct Request;
 
+  struct HostValue {
+    std::uint64_t host_index = 0;
+    std::vector<std::byte> bytes{};
+
+    static auto get_fields(auto& self) { return std::tie(self.host_index, self.bytes); }
+  };
   struct Message {
     std::vector<std::byte> bytes{};
     bool is_urgent = false;
@@ -118,8 +126,9 @@ class LeaderGroup {
   std::vector<std::vector<std::byte>> gather_bytes(std::vector<std::byte> own,
                                                    const std::function<void()>& on_wait = {});
   std::vector<std::byte> send_request(std::size_t host_index, const Request& request);
-  // Returns true if receive_message would not block.
-  bool wait_for_message(std::chrono::nanoseconds timeout);
+  // Waits until `is_ready` or the fetcher has failed, and calls `on_wait` periodically. Returns the lock of the mutex.
+  std::unique_lock<std::mutex> wait_until(const std::function<bool()>& is_ready, const std::function<void()>& on_wait);
+  [[nodiscard]] std::size_t get_parent_index() const noexcept { return (layout_->own_index - 1) / kFanOut; }
   void fetch_messages();
   std::vector<std::byte> answer_request(const Request& request);
   std::vector<std::byte> answer_fetch(const Request& request);
@@ -136,20 +145,21 @@ class LeaderGroup {
   std::shared_ptr<CopyClient> client_;
   std::uint64_t run_id_;
   std::stop_source stop_source_;
-  std::uint64_t sent_gather_count_ = 0;
   std::uint64_t call_count_ = 0;
   std::deque<ServiceClient> service_clients_;  // By host index, on the coordinator.
 
-  std::mutex mutex_;                     // Guards the rest.
-  std::condition_variable_any changed_;  // An urgent message has arrived, or a service has begun.
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable_any
+      changed_;  // An urgent message or a gather's last value has arrived, or a service has begun.
+  std::condition_variable_any message_added_;  // It is urgent, or the first that some child lacks.
   std::deque<Message> messages_;
   std::uint64_t first_index_ = 0;
   std::uint64_t urgent_end_index_ = 0;
   std::uint64_t next_index_ = 0;                        // For receive_message.
   std::map<std::size_t, std::uint64_t> child_indices_;  // By host index: the first message that it may ask for.
   std::exception_ptr fetch_error_;
-  std::uint64_t finished_gather_count_ = 0;
-  std::map<std::size_t, std::vector<std::byte>> gathered_bytes_;  // By host index.
+  std::uint64_t gather_count_ = 0;                              // Those whose values this leader has passed on.
+  std::map<std::size_t, std::vector<std::byte>> child_values_;  // By host index: the HostValues of its subtree.
   std::uint64_t service_count_ = 0;
   Service service_;
   std::jthread fetcher_;

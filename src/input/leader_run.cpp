@@ -1,6 +1,11 @@
 #include "input/leader_run.hpp"
 
+#include <ctime>
 #include <thread>
+
+#include "context/lane.hpp"
+#include "system/clock.hpp"
+#include "system/timespec.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -38,8 +43,36 @@ class LeaderThread {
   std::jthread thread_;
 };
 
+// No task waits for a round, so its calls leave the cores to the tasks. The measured work is valid for as long.
+class ScopedRounds {
+ public:
+  ScopedRounds(Communicator& communicator, const HostLayout& layout)
+      : lane_(communicator),
+        core_count_(layout.is_leader ? static_cast<int>(count_host_cores(layout.own_host.resources)) : 0) {
+    lane_.set_spinning_enabled(false);
+  }
+  ScopedRounds(const ScopedRounds&) = delete;
+  ScopedRounds& operator=(const ScopedRounds&) = delete;
+  ~ScopedRounds() {
+    lane_.set_spinning_enabled(true);
+    if (core_count_ > 0) lane_.publish_stage_work({});
+  }
+
+  void publish_work(WorkMeter& meter) const {
+    timespec cpu_time{};
+    ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+    lane_.publish_stage_work(meter.measure_work(
+        {get_monotonic_time(), to_nanoseconds(cpu_time) / core_count_, transport::read_stream_traffic()}));
+  }
+
+ private:
+  detail::Lane lane_;
+  int core_count_;  // 0 on a follower.
+};
+
 std::vector<std::byte> lead_run(HostRounds& rounds, FollowerChannel& channel, const HostLayout& layout,
                                 LeaderGroup& group, const std::function<std::vector<std::byte>()>& function) {
+  const ScopedRounds scope(rounds.get_communicator(), layout);
   std::optional<LeaderThread> thread;
   if (!rounds.poll_own_stop_request()) thread.emplace(rounds, group, layout, function);
   bool is_running = thread.has_value();
@@ -55,6 +88,7 @@ std::vector<std::byte> lead_run(HostRounds& rounds, FollowerChannel& channel, co
     } catch (const AgreedError& error) {
       rounds.announce_failure(error.status());
     }
+    scope.publish_work(group.get_work_meter());
     const bool is_written = channel.write_window();
     is_any_host_busy = rounds.run_round(is_running || !is_written);
     channel.acknowledge_window();
@@ -82,6 +116,7 @@ std::vector<std::byte> run_leader_function(HostRounds& rounds, FollowerChannel& 
                                            LeaderGroup* group, const std::function<std::vector<std::byte>()>& function,
                                            const BackupHandler& on_backup) {
   if (layout.is_leader) return lead_run(rounds, channel, layout, *group, function);
+  const ScopedRounds scope(rounds.get_communicator(), layout);
   for (bool is_any_host_busy = true; is_any_host_busy;) {
     is_any_host_busy = rounds.run_round();
     channel.read_window(layout.is_deputy ? on_backup : nullptr);

@@ -64,6 +64,14 @@ bool Lane::is_epoch_ending() const {
   return (control.state.load() & protocol::LaneControl::kFrozen) != 0;
 }
 
+void Lane::publish_stage_work(const StageWork& work) const {
+  communicator_.state_->get_epoch().get_region().get_stage_work().store_work(work);
+}
+
+void Lane::set_spinning_enabled(bool is_enabled) const {
+  communicator_.state_->get_epoch().set_spinning_enabled(is_enabled);
+}
+
 bool Lane::run_idle_callback() const {
   const std::function<bool()>& on_idle = communicator_.state_->get_options().on_idle;
   return !on_idle || on_idle();

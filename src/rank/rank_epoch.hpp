@@ -28,6 +28,7 @@ class RankEpoch final : public protocol::Platform {
 
   // Spins while the core has nothing else to do, then sleeps. It prefetches `caller_memory` after a context switch.
   void wait_until(protocol::PendingCall& pending, protocol::Goal goal, std::span<const Bytes> caller_memory = {});
+  void set_spinning_enabled(bool is_enabled) { policy_.spin_ns = is_enabled ? choose_wait_policy(region_).spin_ns : 0; }
   // Does not block.
   bool test(protocol::PendingCall& pending, protocol::Goal goal);
 

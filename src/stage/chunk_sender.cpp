@@ -10,15 +10,21 @@
 namespace rankscan::stage {
 namespace {
 
-// Each has one message in flight. Together they fill a link whose round trip is several milliseconds.
-constexpr std::size_t kThreadCount = 8;
 constexpr std::size_t kMaxPendingBytes = 4 * input::kMaxChunkBytes;
 constexpr std::size_t kMinMessageBytes = std::size_t{256} << 10U;
 // The receiver has a buffer for each sender's message. A single chunk can exceed it.
 constexpr std::size_t kMaxBatchBytes = std::size_t{512} << 10U;
-constexpr std::chrono::milliseconds kMaxQueueTime{250};
 // A receiver waits for its disk. A recovery ends the wait for a host that has failed.
 constexpr Nanoseconds kIdleTimeoutNs = 10'000'000'000;
+
+// Each has one message in flight. Together they fill a link whose round trip is several milliseconds, although more
+// hosts have shorter messages.
+std::size_t choose_thread_count(std::size_t host_count) { return std::clamp<std::size_t>(host_count / 16, 8, 32); }
+
+// It bounds the rate of the messages that are sent before they are full, for any host count.
+std::chrono::nanoseconds choose_max_queue_time(std::size_t host_count) {
+  return std::max<std::chrono::nanoseconds>(std::chrono::milliseconds(250), host_count * std::chrono::milliseconds(4));
+}
 
 }  // namespace
 
@@ -76,7 +82,7 @@ void ChunkSender::schedule_if_due(std::uint64_t process_id, ReceiverQueue& queue
   if (queue.byte_count < kMinMessageBytes && queue.first_time > due_time_) return;
   queue.is_scheduled = true;
   ready_receivers_.push_back(process_id);
-  if (threads_.size() < std::min(++scheduled_count_, kThreadCount)) {
+  if (threads_.size() < std::min(++scheduled_count_, choose_thread_count(queues_.size()))) {
     threads_.emplace_back([this, resources = targets_->layout->own_host.resources](const std::stop_token& stop_token) {
       input::enter_host_thread(resources);
       run_thread(stop_token);
@@ -98,7 +104,7 @@ void ChunkSender::schedule_queues(Clock::time_point due_time) {
 
 void ChunkSender::poll_queues(bool is_flushing) {
   const std::scoped_lock lock(mutex_);
-  schedule_queues(is_flushing ? Clock::now() : Clock::now() - kMaxQueueTime);
+  schedule_queues(is_flushing ? Clock::now() : Clock::now() - choose_max_queue_time(queues_.size()));
 }
 
 void ChunkSender::run_thread(const std::stop_token& stop_token) {

@@ -5,6 +5,14 @@
 
 namespace rankscan::stage {
 
+// The requests of host 0 are function calls.
+std::chrono::nanoseconds get_request_interval(std::size_t host, std::size_t host_count) {
+  constexpr std::chrono::milliseconds kIntervalPerHost{2};
+  constexpr std::chrono::milliseconds kMaxInterval{2000};
+  return host == 0 ? kReportInterval
+                   : std::clamp<std::chrono::nanoseconds>(host_count * kIntervalPerHost, kReportInterval, kMaxInterval);
+}
+
 TaskCoordinator::TaskCoordinator(const TaskLog& log, std::size_t host_count, bool repeats_slow_tasks,
                                  PostFunction post_message)
     : repeats_slow_tasks_(repeats_slow_tasks),
@@ -13,7 +21,6 @@ TaskCoordinator::TaskCoordinator(const TaskLog& log, std::size_t host_count, boo
       costs_(log.get_entries().size()),
       end_index_(log.get_end_index()),
       localities_(host_count),
-      demands_(host_count),
       assignments_(host_count),
       cancellations_(host_count),
       busy_counts_(host_count),
@@ -59,30 +66,42 @@ void TaskCoordinator::drop_task(std::size_t task_index) {
 }
 
 // As in TaskLog::record_outcome.
-void TaskCoordinator::record_outcome(std::size_t host, const TaskOutcome& outcome) {
+bool TaskCoordinator::record_outcome(std::size_t host, const TaskOutcome& outcome) {
   const std::size_t index = outcome.task_index;
-  if (!is_needed_.at(index)) return;
+  if (!is_needed_.at(index)) return false;
   if (outcome.code != StatusCode::kOk) {
     while (end_index_ > index) drop_task(--end_index_);
-    return;
+    return true;
   }
+  bool has_other_assignee = false;
   for (const std::size_t assignee : assigned_tasks_.remove_task(index)) {
-    if (assignee != host) cancellations_[assignee].push_back(index);
+    if (assignee == host) continue;
+    cancellations_[assignee].push_back(index);
+    has_other_assignee = true;
   }
   drop_task(index);
-  if (!dispatcher_) return;
-  counts_.finished_cost += costs_[index];
-  ++counts_.finished_count;
+  if (dispatcher_) {
+    counts_.finished_cost += costs_[index];
+    ++counts_.finished_count;
+  }
+  return has_other_assignee;
+}
+
+void TaskCoordinator::set_busy_count(std::size_t host, std::uint64_t count) {
+  if (std::exchange(busy_counts_[host], count) > 0) --busy_host_count_;
+  if (count > 0) ++busy_host_count_;
 }
 
 void TaskCoordinator::record_report(std::size_t host, PoolReport report) {
-  for (const TaskOutcome& outcome : report.outcomes) record_outcome(host, outcome);
+  bool is_urgent = false;
+  for (const TaskOutcome& outcome : report.outcomes) is_urgent = record_outcome(host, outcome) || is_urgent;
   for (const std::uint64_t index : report.returned_tasks) {
-    if (assigned_tasks_.remove_assignee(index, host) && dispatcher_ && is_needed_.at(index))
-      dispatcher_->add_task(index);
+    if (!assigned_tasks_.remove_assignee(index, host) || !dispatcher_ || !is_needed_.at(index)) continue;
+    dispatcher_->add_task(index);
+    full_assignment_time_ = {};
   }
-  demands_[host] = assignments_[host].empty() ? report.demand : TaskDemand();
-  busy_counts_[host] = report.busy_count + assignments_[host].size();
+  if (assignments_[host].empty()) demands_[host] = report.demand;
+  set_busy_count(host, report.busy_count + assignments_[host].size());
   HostTimes& times = host_times_[host];
   times.busy_ns = report.busy_ns;
   times.thread_count = report.thread_count;
@@ -90,53 +109,58 @@ void TaskCoordinator::record_report(std::size_t host, PoolReport report) {
   for (const TaskOutcome& outcome : report.outcomes) times.finished_cost += costs_.at(outcome.task_index);
   times.task_count += report.outcomes.size();
   times.finish_ns = std::chrono::nanoseconds(Clock::now() - creation_time_).count();
-  post_message_({host, std::move(report.outcomes)});
+  post_message_({host, std::move(report.outcomes)}, is_urgent);
 }
 
 void TaskCoordinator::give_tasks(std::size_t host, std::vector<std::size_t> task_indices) {
   const AssignedTasks::Duration now = Clock::now() - creation_time_;
   for (const std::size_t index : task_indices) assigned_tasks_.add_assignee(index, host, now);
-  busy_counts_[host] += task_indices.size();
+  set_busy_count(host, busy_counts_[host] + task_indices.size());
   assignments_[host] = std::move(task_indices);
-  demands_[host] = {};
+  demands_.erase(host);
   answered_[host].notify_one();
 }
 
-void TaskCoordinator::assign_tasks() {
-  std::vector<std::vector<std::size_t>> assignments =
-      dispatcher_.value().assign_tasks(demands_, Clock::now() - dispatch_time_);
-  for (std::size_t host = 0; host < assignments.size(); ++host) {
-    if (!assignments[host].empty()) give_tasks(host, std::move(assignments[host]));
+// Only a returned task or the passing of time can give a task to a host that is already waiting.
+void TaskCoordinator::assign_tasks(std::size_t host) {
+  const Clock::time_point now = Clock::now();
+  const bool is_full = now >= full_assignment_time_;
+  if (is_full) full_assignment_time_ = now + kReportInterval;
+  const std::map own_demand(demands_.lower_bound(host), demands_.upper_bound(host));
+  for (auto& [assignee, task_indices] :
+       dispatcher_.value().assign_tasks(is_full ? demands_ : own_demand, now - dispatch_time_)) {
+    give_tasks(assignee, std::move(task_indices));
   }
-  if (dispatcher_->has_available_task() || std::ranges::max(busy_counts_) > 0) return;
+  if (dispatcher_->has_available_task() || busy_host_count_ > 0) return;
   is_finished_ = true;
-  post_message_({.host_times = host_times_, .counts = counts_});
-  for (std::condition_variable& answered : answered_) answered.notify_one();
+  post_message_({.host_times = host_times_, .counts = counts_}, true);
+  for (std::condition_variable_any& answered : answered_) answered.notify_one();
 }
 
-TaskReply TaskCoordinator::answer_request(std::size_t host, TaskRequest request) {
+TaskReply TaskCoordinator::answer_request(std::size_t host, TaskRequest request, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   if (is_finished_) return {.is_last = true};
+  // A host with more tasks may have idle threads, but no idle core.
+  const bool has_idle_core = request.report.demand.idle_count > 0 && request.report.demand.held_count <= 1;
   if (request.offer) record_offer(host, std::move(*request.offer));
   record_report(host, std::move(request.report));
-  if (!dispatcher_ && offer_count_ == demands_.size()) create_dispatcher();
-  if (dispatcher_) assign_tasks();
-  // A host with more tasks may have idle threads, but no idle core.
-  if (repeats_slow_tasks_ && dispatcher_ && demands_[host].idle_count > 0 && demands_[host].held_count <= 1) {
+  if (!dispatcher_ && offer_count_ == busy_counts_.size()) create_dispatcher();
+  if (dispatcher_) assign_tasks(host);
+  if (repeats_slow_tasks_ && dispatcher_ && has_idle_core && demands_.contains(host)) {
     const std::optional<std::size_t> index =
         assigned_tasks_.find_slow_task(host, Clock::now() - creation_time_, costs_, host_times_, *dispatcher_);
     if (index) give_tasks(host, {*index});
   }
   const auto has_answer = [&] { return is_finished_ || busy_counts_[host] > 0; };
-  const bool is_delayed = !has_answer();
-  answered_[host].wait_for(lock, kReportInterval, has_answer);
-  if (dispatcher_) demands_[host] = {};
+  const bool is_delayed = request.may_wait && !has_answer();
+  if (is_delayed) answered_[host].wait_for(lock, stop_token, get_request_interval(host, answered_.size()), has_answer);
+  if (dispatcher_) demands_.erase(host);
   return {std::exchange(assignments_[host], {}),
           std::exchange(cancellations_[host], {}),
           needed_count_ > 0 ? end_index_ : 0,
           is_finished_,
           is_delayed,
-          std::ranges::max(busy_counts_) > 0,
+          busy_host_count_ > 0,
           dispatcher_ ? std::optional(counts_) : std::nullopt};
 }
 

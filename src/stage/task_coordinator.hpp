@@ -12,6 +12,10 @@
 
 namespace rankscan::stage {
 
+// The time between two requests of a host that has no news. It bounds their rate at the coordinator, for any host
+// count.
+[[nodiscard]] std::chrono::nanoseconds get_request_interval(std::size_t host, std::size_t host_count);
+
 struct TaskOffer {
   std::vector<LocalityRun> localities{};
   std::vector<std::uint64_t> costs{};          // Empty if all are 1.
@@ -23,8 +27,9 @@ struct TaskOffer {
 struct TaskRequest {
   std::optional<TaskOffer> offer{};  // In a host's first request.
   PoolReport report{};
+  bool may_wait = false;  // For a task, if the host has none.
 
-  static auto get_fields(auto& self) { return std::tie(self.offer, self.report); }
+  static auto get_fields(auto& self) { return std::tie(self.offer, self.report, self.may_wait); }
 };
 
 struct TaskCounts {
@@ -62,12 +67,12 @@ struct TaskMessage {
 // Thread-safe.
 class TaskCoordinator {
  public:
-  using PostFunction = std::function<void(const TaskMessage& message)>;
+  using PostFunction = std::function<void(const TaskMessage& message, bool is_urgent)>;
 
   TaskCoordinator(const TaskLog& log, std::size_t host_count, bool repeats_slow_tasks, PostFunction post_message);
 
-  // A host without any task waits here for one, for up to kReportInterval.
-  TaskReply answer_request(std::size_t host, TaskRequest request);
+  // A host without any task may wait here for one, for up to its request interval.
+  TaskReply answer_request(std::size_t host, TaskRequest request, const std::stop_token& stop_token);
 
   // The needed tasks that no host has, ascending.
   [[nodiscard]] std::vector<std::size_t> list_unavailable_tasks() const;
@@ -78,15 +83,18 @@ class TaskCoordinator {
   void record_offer(std::size_t host, TaskOffer offer);
   void create_dispatcher();
   void record_report(std::size_t host, PoolReport report);
-  void record_outcome(std::size_t host, const TaskOutcome& outcome);
+  // Returns true if another host must stop a task.
+  bool record_outcome(std::size_t host, const TaskOutcome& outcome);
   void drop_task(std::size_t task_index);
-  void assign_tasks();
+  void set_busy_count(std::size_t host, std::uint64_t count);
+  void assign_tasks(std::size_t host);
   void give_tasks(std::size_t host, std::vector<std::size_t> task_indices);
 
   bool repeats_slow_tasks_;
   PostFunction post_message_;
   Clock::time_point creation_time_ = Clock::now();
   Clock::time_point dispatch_time_;
+  Clock::time_point full_assignment_time_;  // The next one that considers all waiting hosts.
   mutable std::mutex mutex_;
   // By task.
   std::vector<bool> is_needed_;
@@ -96,13 +104,14 @@ class TaskCoordinator {
   AssignedTasks assigned_tasks_;
   TaskCounts counts_;
   // By host. One has a demand only while its request is in progress, or until the first assignments.
+  std::map<std::size_t, TaskDemand> demands_;
   std::vector<std::vector<LocalityRun>> localities_;
-  std::vector<TaskDemand> demands_;
   std::vector<std::vector<std::size_t>> assignments_;
   std::vector<std::vector<std::size_t>> cancellations_;
   std::vector<std::uint64_t> busy_counts_;
   std::vector<HostTimes> host_times_;
-  std::vector<std::condition_variable> answered_;
+  std::vector<std::condition_variable_any> answered_;
+  std::size_t busy_host_count_ = 0;
   std::size_t offer_count_ = 0;
   std::optional<TaskDispatcher> dispatcher_;
   bool is_finished_ = false;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 #include <utility>
 
 namespace rankscan::stage {
@@ -116,13 +115,14 @@ std::optional<std::size_t> TaskDispatcher::take_task(std::size_t host, bool is_i
                            : std::ranges::binary_search(group.preferring_hosts, host) ? 2
                                                                                       : 0;
     if (preference == 0 && (!is_idle || is_backlog_short(group))) continue;
-    std::int64_t least_backlog = INT64_MAX;
-    for (const std::size_t other_host : group.hosts) {
-      if (other_host != host) least_backlog = std::min(least_backlog, backlogs_[other_host]);
-    }
     // A task that is a large part of the host's remaining work must not begin last.
     const bool is_large = 4 * get_scaled_cost(group.tasks.begin()->second) >= backlogs_[host];
-    const std::tuple score{preference, is_large ? -group.tasks.begin()->first : 0, least_backlog};
+    std::tuple score{preference, is_large ? -group.tasks.begin()->first : 0, std::int64_t{INT64_MAX}};
+    std::int64_t& least_backlog = std::get<2>(score);
+    for (const std::size_t other_host : group.hosts) {
+      if (best_group != nullptr && score <= best_score) break;
+      if (other_host != host) least_backlog = std::min(least_backlog, backlogs_[other_host]);
+    }
     if (best_group == nullptr || score > best_score) {
       best_group = &group;
       best_score = score;
@@ -143,14 +143,14 @@ std::uint64_t TaskDispatcher::count_queued_tasks(std::size_t host, const TaskDem
                   std::min(demand.lookahead_count, max_lookahead_count));
 }
 
-std::vector<std::vector<std::size_t>> TaskDispatcher::assign_tasks(std::span<const TaskDemand> demands,
-                                                                   std::chrono::nanoseconds elapsed) {
+std::map<std::size_t, std::vector<std::size_t>> TaskDispatcher::assign_tasks(
+    const std::map<std::size_t, TaskDemand>& demands, std::chrono::nanoseconds elapsed) {
   elapsed_ = elapsed;
-  std::vector<std::vector<std::size_t>> assignments(demands.size());
+  std::map<std::size_t, std::vector<std::size_t>> assignments;
   for (const bool is_idle : {true, false}) {
     std::map<std::size_t, std::uint64_t> counts;  // By host.
-    for (std::size_t host = 0; host < demands.size(); ++host) {
-      const std::uint64_t count = is_idle ? demands[host].idle_count : count_queued_tasks(host, demands[host]);
+    for (const auto& [host, demand] : demands) {
+      const std::uint64_t count = is_idle ? demand.idle_count : count_queued_tasks(host, demand);
       if (count > 0) counts[host] = count;
     }
     while (!counts.empty() && has_available_task()) {

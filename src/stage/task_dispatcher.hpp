@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -44,10 +45,10 @@ class TaskDispatcher {
   [[nodiscard]] std::optional<std::chrono::nanoseconds> estimate_delay(std::size_t host, std::size_t task_index) const;
   [[nodiscard]] bool has_available_task() const noexcept { return available_count_ > 0; }
 
-  // Returns the tasks of each host, in the order in which it should start them. Costly tasks come first. `elapsed` is
-  // the time since the first call.
-  std::vector<std::vector<std::size_t>> assign_tasks(std::span<const TaskDemand> demands,
-                                                     std::chrono::nanoseconds elapsed);
+  // Returns the tasks of each host that gets any, in the order in which it should start them. Costly tasks come first.
+  // Both maps are by host. `elapsed` is the time since the first call.
+  std::map<std::size_t, std::vector<std::size_t>> assign_tasks(const std::map<std::size_t, TaskDemand>& demands,
+                                                               std::chrono::nanoseconds elapsed);
 
  private:
   // The tasks with equal localities on all hosts.

@@ -79,6 +79,11 @@ void TaskPool::cancel_tasks(std::size_t begin_index, std::size_t end_index) {
   for (std::stop_source& stop_source : stop_sources) stop_source.request_stop();
 }
 
+bool TaskPool::is_running(std::size_t task_index) {
+  const std::scoped_lock lock(mutex_);
+  return running_tasks_.contains(task_index);
+}
+
 bool TaskPool::needs_report() const {
   const bool has_news = reported_count_ < outcomes_.size();
   return has_new_failure_ || (queue_.empty() && running_tasks_.empty()) ||

@@ -16,7 +16,7 @@
 
 namespace rankscan::stage {
 
-// The longest time between two reports of a host.
+// The longest time between two checks of a host's pool.
 inline constexpr std::chrono::milliseconds kReportInterval{50};
 
 // What a leader tells the coordinator.
@@ -28,6 +28,8 @@ struct PoolReport {
   std::uint64_t thread_count = 0;
   std::int64_t busy_ns = 0;  // The sum of the durations of all its tasks that have ended.
 
+  // Otherwise the coordinator waits for nothing that this report says.
+  [[nodiscard]] bool has_news() const { return !outcomes.empty() || !returned_tasks.empty() || busy_count == 0; }
   static auto get_fields(auto& self) {
     return std::tie(self.outcomes, self.returned_tasks, self.demand, self.busy_count, self.thread_count, self.busy_ns);
   }
@@ -47,6 +49,7 @@ class TaskPool {
   std::vector<std::uint64_t> begin_attempt(bool recovers_from_disk_errors);
   void add_tasks(std::span<const std::size_t> task_indices);
   void cancel_tasks(std::size_t begin_index, std::size_t end_index);
+  [[nodiscard]] bool is_running(std::size_t task_index);
 
   // Returns once the pool needs tasks and has news, has no task at all, or a task has thrown. Otherwise it returns
   // after kReportInterval, or at a stop request.

@@ -86,13 +86,13 @@ std::shared_ptr<TaskCoordinator> TaskRunner::begin_service(const LeaderContext& 
     group.begin_service({});
     return nullptr;
   }
-  const auto post_message = [&group](const TaskMessage& message) {
-    group.post_message(encode_fields(message), !message.host_times.empty());
+  const auto post_message = [&group](const TaskMessage& message, bool is_urgent) {
+    group.post_message(encode_fields(message), is_urgent);
   };
   auto coordinator = std::make_shared<TaskCoordinator>(log_, context.layout->leaders.size(),
                                                        options_.repeats_slow_tasks, post_message);
-  group.begin_service([coordinator](std::size_t host, Bytes request) {
-    return encode_fields(coordinator->answer_request(host, input::decode_message<TaskRequest>(request)));
+  group.begin_service([coordinator, stop_token = group.get_stop_token()](std::size_t host, Bytes request) {
+    return encode_fields(coordinator->answer_request(host, input::decode_message<TaskRequest>(request), stop_token));
   });
   return coordinator;
 }
@@ -120,6 +120,15 @@ void TaskRunner::report_unavailable_tasks(const LeaderContext& context, const Ta
   context.rounds.set_wait(description);
 }
 
+void TaskRunner::apply_reply(const LeaderContext& context, const TaskReply& reply) {
+  TaskPool& pool = pool_.value();
+  if (reply.has_running_tasks) context.rounds.get_activity().has_run_task = true;
+  pool.add_tasks(reply.task_indices);
+  pool.cancel_tasks(reply.end_index, SIZE_MAX);
+  for (const std::size_t index : reply.cancelled_tasks) pool.cancel_tasks(index, index + 1);
+  if (reply.counts) report_progress(context, *reply.counts, false);
+}
+
 bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
   auto message = input::decode_message<TaskMessage>(bytes);
   const input::HostLayout& layout = *context.layout;
@@ -128,6 +137,8 @@ bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
     const std::size_t index = outcome.task_index;
     context.rounds.get_activity().has_finished_task = true;
     wait_deadline_.reset();
+    // The coordinator's next reply cancels tasks.
+    if (outcome.code != StatusCode::kOk || pool_.value().is_running(index)) next_request_time_ = {};
     if (log_.record_outcome(std::move(outcome), leader.process_id) || !must_repeat_results_) continue;
     throw input::AgreedError(
         StatusCode::kMismatch,
@@ -159,35 +170,40 @@ void TaskRunner::request_eviction_after_disk_error(const LeaderContext& context)
 
 void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportCallback& on_report) {
   service_time_ = Clock::now();
+  context.group.get_work_meter().begin_stage();
   const std::shared_ptr<TaskCoordinator> coordinator = begin_service(context);
   std::optional<TaskOffer> offer = make_offer(context);
   context.rounds.get_needs().mark_known();
   TaskPool& pool = pool_.value();
+  const std::chrono::nanoseconds request_interval =
+      get_request_interval(context.layout->own_index, context.layout->leaders.size());
   std::chrono::nanoseconds call_time = kInitialCallTime;
   bool has_last_message = false;
   bool is_idle = false;
-  while (!has_last_message) {
+  while (true) {
     request_eviction_after_disk_error(context);
     if (on_report) on_report(is_idle);
-    const TaskRequest request{std::exchange(offer, std::nullopt), pool.make_report(call_time)};
+    // A host that has just become idle gets its reply at once, so that `on_report` need not wait.
+    const bool may_wait = is_idle || offer.has_value();
+    const TaskRequest request{std::exchange(offer, std::nullopt), pool.make_report(call_time), may_wait};
     const Clock::time_point start_time = Clock::now();
-    const std::optional<std::vector<std::byte>> bytes = context.group.call_service(encode_fields(request));
-    const TaskReply reply = bytes ? input::decode_message<TaskReply>(*bytes) : TaskReply{.is_last = true};
-    if (reply.is_last) break;
-    if (!reply.was_delayed) call_time = (3 * call_time + (Clock::now() - start_time)) / 4;
-    if (reply.has_running_tasks) context.rounds.get_activity().has_run_task = true;
-    is_idle = request.report.busy_count == 0 && reply.task_indices.empty();
-    pool.add_tasks(reply.task_indices);
-    pool.cancel_tasks(reply.end_index, SIZE_MAX);
-    for (const std::size_t index : reply.cancelled_tasks) pool.cancel_tasks(index, index + 1);
-    if (reply.counts) report_progress(context, *reply.counts, false);
-    if (reply.counts && coordinator) report_unavailable_tasks(context, *coordinator);
+    if (request.offer || request.report.has_news() || start_time >= next_request_time_) {
+      next_request_time_ = start_time + request_interval;
+      const std::optional<std::vector<std::byte>> bytes = context.group.call_service(encode_fields(request));
+      const TaskReply reply = bytes ? input::decode_message<TaskReply>(*bytes) : TaskReply{.is_last = true};
+      if (reply.is_last) break;
+      if (!reply.was_delayed) call_time = (3 * call_time + (Clock::now() - start_time)) / 4;
+      is_idle = request.report.busy_count == 0 && reply.task_indices.empty();
+      apply_reply(context, reply);
+      if (reply.counts && coordinator) report_unavailable_tasks(context, *coordinator);
+    }
     while (!has_last_message) {
       const std::optional<std::vector<std::byte>> message = context.group.try_receive_message();
       if (!message) break;
       has_last_message = apply_message(context, *message);
     }
-    pool.wait_for_report(context.group.get_stop_token());
+    if (has_last_message) break;
+    if (next_request_time_ != Clock::time_point()) pool.wait_for_report(context.group.get_stop_token());
   }
   while (!has_last_message) has_last_message = apply_message(context, context.group.receive_message());
   if (coordinator) report_unavailable_tasks(context, *coordinator);

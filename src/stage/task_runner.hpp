@@ -21,7 +21,8 @@ class TaskRunner {
              bool must_repeat_results);
 
   // Collective, after TaskLog::synchronize. Returns once the log has all tasks and none is running. `on_report` is
-  // called before each report to the coordinator. Throws input::AgreedError for the lowest task that has failed.
+  // called periodically, and before each report to the coordinator. Throws input::AgreedError for the lowest task that
+  // has failed.
   void run_tasks(const input::LeaderContext& context, const ReportCallback& on_report = {});
   // Collective, after run_tasks: calls TaskOptions::commit_results. Throws input::AgreedError.
   void commit_results(const input::LeaderContext& context, std::vector<TaskResult> results);
@@ -36,6 +37,7 @@ class TaskRunner {
   // Returns once all tasks that are needed and available have finished.
   void run_available_tasks(const input::LeaderContext& context, const ReportCallback& on_report);
   std::shared_ptr<TaskCoordinator> begin_service(const input::LeaderContext& context) const;
+  void apply_reply(const input::LeaderContext& context, const TaskReply& reply);
   // Returns true for the last message.
   bool apply_message(const input::LeaderContext& context, Bytes bytes);
   void request_eviction_after_disk_error(const input::LeaderContext& context);
@@ -51,6 +53,7 @@ class TaskRunner {
   Clock::time_point creation_time_ = Clock::now();
   Clock::time_point service_time_;
   Clock::time_point next_progress_time_;
+  Clock::time_point next_request_time_;  // Unless the pool has news earlier.
   std::vector<HostStatistics> host_statistics_;
   std::optional<Nanoseconds> wait_deadline_;
   bool follows_data_set_ = false;  // Valid once localities_ is ready.

@@ -52,7 +52,7 @@ class RequestServer {
   struct Connection {
     SecureStream stream;
     Nanoseconds eviction_time = kNever;  // From then on, a new connection may replace it.
-    bool is_idle = false;  // poller_ watches it.
+    bool is_idle = false;                // poller_ watches it.
   };
 
   // Its greeting has not arrived yet. It does not count against max_connection_count_.

@@ -5,6 +5,7 @@
 #include <poll.h>
 
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstring>
 #include <system_error>
@@ -23,7 +24,8 @@
 namespace rankscan::transport {
 namespace {
 
-constexpr Nanoseconds kStopPollIntervalNs = 20'000'000;
+std::atomic<std::uint64_t> total_sent_bytes;
+std::atomic<std::uint64_t> total_received_bytes;
 
 // The first bytes in each direction. Both salts enter the keys, so neither side accepts a recorded connection.
 struct Greeting {
@@ -66,14 +68,14 @@ FileDescriptor open_socket(const SocketAddress& address) {
 void wait_for_socket(int socket, short event, const WaitLimit& limit) {
   if (errno != EAGAIN && errno != EINTR) throw_stream_error();
   const Nanoseconds deadline = add_duration(get_monotonic_time(), limit.idle_timeout_ns);
-  while (!limit.stop_token.stop_requested()) {
+  {
+    const std::stop_callback end_wait(limit.stop_token, [socket] { ::shutdown(socket, SHUT_RDWR); });
     // The clock is read first, so a pause of this process alone is no timeout.
-    const Nanoseconds now = get_monotonic_time();
-    const Nanoseconds poll_time = limit.stop_token.stop_possible() ? now + kStopPollIntervalNs : kNever;
-    if (wait_for_event(socket, event, std::min(deadline, poll_time))) return;
-    if (now >= deadline) throw StreamTimeout("no response within " + format_duration(limit.idle_timeout_ns));
+    for (Nanoseconds now = get_monotonic_time(); !wait_for_event(socket, event, deadline); now = get_monotonic_time()) {
+      if (now >= deadline) throw StreamTimeout("no response within " + format_duration(limit.idle_timeout_ns));
+    }
   }
-  throw StreamError("the transfer was cancelled");
+  if (limit.stop_token.stop_requested()) throw StreamError("the transfer was cancelled");
 }
 
 std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t record_index) {
@@ -83,6 +85,8 @@ std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t record_index) {
 }
 
 }  // namespace
+
+StreamTraffic read_stream_traffic() noexcept { return {total_sent_bytes, total_received_bytes}; }
 
 FileDescriptor listen_for_streams(const protocol::Address& local) {
   SocketAddress address(local);
@@ -239,6 +243,7 @@ void SecureStream::send_bytes(Bytes bytes, const WaitLimit& limit, int flags) co
     if (byte_count < 0) {
       wait_for_socket(socket_.get(), POLLOUT, limit);
     } else {
+      total_sent_bytes += byte_count;
       bytes = bytes.subspan(byte_count);
     }
   }
@@ -251,6 +256,7 @@ void SecureStream::receive_bytes(std::span<std::byte> buffer, const WaitLimit& l
     if (byte_count < 0) {
       wait_for_socket(socket_.get(), POLLIN, limit);
     } else {
+      total_received_bytes += byte_count;
       buffer = buffer.subspan(byte_count);
     }
   }

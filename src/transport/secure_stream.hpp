@@ -32,6 +32,14 @@ struct WaitLimit {
   std::stop_token stop_token;
 };
 
+struct StreamTraffic {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+};
+
+// Of all streams of this process, including the parts of unfinished messages.
+[[nodiscard]] StreamTraffic read_stream_traffic() noexcept;
+
 // Returns a non-blocking listener. Throws StreamError.
 FileDescriptor listen_for_streams(const protocol::Address& local);
 // The same for the address by which other hosts know this one. If its port is taken, the kernel chooses another.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "context/stage_work.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
@@ -34,6 +35,7 @@ struct SharedRegion::Header {
   TableOffsets offsets;
   std::atomic<std::uint32_t> send_limit;
   alignas(kCacheLineBytes) LoopSignalCounts loop_signals;
+  SharedStageWork stage_work;
   alignas(kCacheLineBytes) JobRequestWord job_request;
   std::atomic<int> cause_rank_end;  // One more than the rank whose state has the cause, or 0.
   std::atomic<bool> has_timeout;

@@ -97,6 +97,8 @@ std::atomic<std::uint32_t>& SharedRegion::get_send_limit() const { return header
 
 LoopSignalCounts& SharedRegion::get_loop_signals() const { return header_->loop_signals; }
 
+SharedStageWork& SharedRegion::get_stage_work() const { return header_->stage_work; }
+
 LaneView SharedRegion::get_lane(int endpoint, int lane) const {
   const plan::EndpointLayout& layout = get_topology().endpoints[endpoint];
   const EndpointOffsets offsets(get_topology(), endpoint, get_settings());

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "context/loop_reporter.hpp"
+#include "context/stage_work.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 
@@ -101,6 +102,7 @@ class SharedRegion {
   [[nodiscard]] std::atomic<std::uint32_t>& get_send_limit() const;
   [[nodiscard]] JobRequestWord& get_job_request() const;
   [[nodiscard]] LoopSignalCounts& get_loop_signals() const;
+  [[nodiscard]] SharedStageWork& get_stage_work() const;
   // `endpoint` is local.
   [[nodiscard]] LaneView get_lane(int endpoint, int lane) const;
   [[nodiscard]] LaneView find_lane(int rank) const;

@@ -20,8 +20,10 @@ constexpr Nanoseconds kFindingLifetimeNs = 6'000'000'000;
 constexpr std::size_t kLeastAnswerCount = 3;
 
 std::string format_measurement(const HostMeasurement& host) {
-  return fmt::format("{}/{}/{}/{}/{}/{:.2f}", host.load.busy_percent, host.load.disk_percent,
-                     host.load.disk_wait_percent, host.load.pause_percent, host.round_trip_us, host.rank_load);
+  const std::optional<StageWork>& work = host.stage_work;
+  return fmt::format("{}/{}/{}/{}/{}/{:.2f}{}", host.load.busy_percent, host.load.disk_percent,
+                     host.load.disk_wait_percent, host.load.pause_percent, host.round_trip_us, host.rank_load,
+                     work ? fmt::format("/{}/{}/{}", work->cpu_percent, work->throughput, work->active_rate) : "");
 }
 
 }  // namespace
@@ -104,7 +106,8 @@ void SlowHostDetector::compare_with_neighbors(Nanoseconds now, const HostActivit
 
 HostMeasurement SlowHostDetector::make_measurement(const HostActivity& activity) const {
   const auto rank_load = rank_loads_.find(activity.host_id);
-  return {activity.load, activity.round_trip_us, rank_load == rank_loads_.end() ? 1 : rank_load->second};
+  return {activity.load, activity.round_trip_us, rank_load == rank_loads_.end() ? 1 : rank_load->second,
+          activity.stage_work};
 }
 
 void SlowHostDetector::add_finding(const SlowHost& host, Nanoseconds time) {

@@ -41,6 +41,24 @@ bool is_disk_bound(const HostLoad& load) {
   return load.disk_percent >= kLeastUtilizationPercent && load.disk_wait_percent >= kLeastDiskWaitPercent;
 }
 
+StageWork get_work(const HostMeasurement& host) { return host.stage_work.value_or(StageWork()); }
+
+// An agent that waits behind its host's own tasks does not show that the host has paused.
+double get_running_percent(const HostMeasurement& host) {
+  return std::max<double>(100 - host.load.pause_percent, get_work(host).cpu_percent);
+}
+
+// A stage uses all of the network or the cores, and the queue is at whichever host is slightly slower or gets more
+// bytes. So its round trips are long by the job's own load. The job gains only what other hosts would deliver in excess
+// of this one, and only while the cores have time for that.
+double limit_stage_slowdown(const StageWork& work, std::span<const HostMeasurement> peers) {
+  const double peer_rate = find_median(peers, [](const HostMeasurement& peer) { return get_work(peer).active_rate; });
+  const double peer_percent =
+      find_median(peers, [](const HostMeasurement& peer) { return get_work(peer).cpu_percent; });
+  return std::min(peer_rate / std::max<double>(work.throughput, 1),
+                  100 / std::max<double>({peer_percent, 1.0 * work.cpu_percent, kUtilizationResolutionPercent}));
+}
+
 }  // namespace
 
 bool is_saturated(const HostLoad& load) { return load.busy_percent >= kLeastUtilizationPercent || is_disk_bound(load); }
@@ -49,7 +67,6 @@ Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMea
   if (peers.empty()) return {};
   if (host.load.pause_percent >= kLeastUtilizationPercent) {
     // This needs no recent answers, unlike the peers' utilization, which falls only after this host has become slow.
-    const auto get_running_percent = [](const HostMeasurement& peer) { return 100.0 - peer.load.pause_percent; };
     const double ratio =
         find_median(peers, get_running_percent) / std::max(get_running_percent(host), kUtilizationResolutionPercent);
     return {SlowCause::kCompute, ratio, ratio, true};
@@ -62,7 +79,8 @@ Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMea
   }
   const double peer_round_trip_us = find_median(peers, [](const HostMeasurement& peer) { return peer.round_trip_us; });
   if (host.round_trip_us < peer_round_trip_us + kRoundTripToleranceUs) return slowness;
-  const double ratio = host.round_trip_us / std::max(peer_round_trip_us, kRoundTripResolutionUs);
+  double ratio = host.round_trip_us / std::max(peer_round_trip_us, kRoundTripResolutionUs);
+  if (host.stage_work) ratio = std::min(ratio, limit_stage_slowdown(*host.stage_work, peers));
   const double slowdown = std::min(ratio, 100 / peer_utilization);
   // The agent of an overloaded host answers late too.
   if (slowdown >= kLeastNetworkSlowdown * std::max(slowness.slowdown, 1.0))

@@ -14,6 +14,7 @@ struct HostMeasurement {
   HostLoad load;
   std::uint32_t round_trip_us = 0;
   double rank_load = 1;  // See compute_rank_loads.
+  std::optional<StageWork> stage_work;
 };
 
 struct Slowness {

@@ -1,6 +1,7 @@
 // The messages by which agents find slow hosts, and collect the status of the whole job for `rankscan status`.
 #pragma once
 
+#include "context/stage_work.hpp"
 #include "protocol/membership/membership.hpp"
 #include "protocol/status/host_load.hpp"
 #include "protocol/status/job_progress.hpp"
@@ -18,11 +19,12 @@ struct HostActivity {
   int late_rank = -1;               // The rank that was last most often, if that cost a noticeable time.
   std::uint8_t late_percent = 0;
   HostLoad load;
-  std::uint8_t stolen_percent = 0;  // The greatest share of its processor time that a hypervisor has taken lately.
+  std::uint8_t stolen_percent = 0;      // The greatest share of its processor time that a hypervisor has taken lately.
+  std::optional<StageWork> stage_work;  // Only in a stage.
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent,
-                    self.load, self.stolen_percent);
+                    self.load, self.stolen_percent, self.stage_work);
   }
 };
 

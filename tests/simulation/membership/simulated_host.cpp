@@ -133,6 +133,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
     if (signal == LoopSignal::kSupervised) return is_action_polled();
+    if (signal == LoopSignal::kInStage) return host_.job_.get_program().is_in_stage;
     if (signal == LoopSignal::kNeedsIdleHosts) return host_.job_.needs_idle_hosts();
     return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_
                                               : signal == LoopSignal::kRecoverable && is_action_polled();

@@ -25,6 +25,7 @@ struct ProgramModel {
   int rendezvous_count = 1;         // A host whose contact is port 1 also has the following ports as contacts.
   bool has_sigterm_handler = true;  // It exits at once. Without one, the supervisor first waits for a poll.
   Relocation relocation = Relocation::kUnknown;  // Each rank reports it when it connects.
+  bool is_in_stage = false;                      // With is_step_loop.
 };
 
 class SimulatedJob : public ControlNetwork {

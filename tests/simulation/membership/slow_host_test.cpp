@@ -93,6 +93,30 @@ TEST(SlowHost, IsNotEvictedIfAnotherHostWouldLimitTheJobAlmostAsMuch) {
   EXPECT_EQ(job.count_recoveries(), 0);
 }
 
+// Returns whether host 5 still has ranks after a stage of 60 s, in which it alone has `speed`.
+bool keeps_ranks_in_stage(const HostSpeed& speed) {
+  TimedJob job(16, 10'000'000);
+  job.begin_stage();
+  job.get_speed(5) = speed;
+  const bool is_evicted = job.run_until([&] { return !has_ranks(job, 5); }, 60 * kSecondNs);
+  EXPECT_EQ(job.count_evictions(), is_evicted ? 1 : 0);
+  return !is_evicted;
+}
+
+TEST(SlowHost, TheLoadOfAStageEvictsNobody) {
+  EXPECT_TRUE(keeps_ranks_in_stage({.link_mib_s = 90}));
+  EXPECT_TRUE(keeps_ranks_in_stage({.link_mib_s = 55}));
+  EXPECT_TRUE(keeps_ranks_in_stage({.traffic_share = 10}));
+  EXPECT_TRUE(keeps_ranks_in_stage({.link_mib_s = 10, .cpu_percent = 90})) << "its tasks delay its network";
+  EXPECT_TRUE(keeps_ranks_in_stage({.cpu_percent = 90, .is_agent_late = true}));
+}
+
+TEST(SlowHost, AStageEvictsAHostThatDeliversLittle) {
+  EXPECT_FALSE(keeps_ranks_in_stage({.link_mib_s = 10}));
+  EXPECT_FALSE(keeps_ranks_in_stage({.link_mib_s = 20}));
+  EXPECT_FALSE(keeps_ranks_in_stage({.cpu_percent = 10, .is_agent_late = true}));
+}
+
 TEST(SlowHost, OneLongStepEvictsNobody) {
   TimedJob job(8, 100'000);
   job.run_for(kSecondNs);

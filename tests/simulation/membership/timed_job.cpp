@@ -69,6 +69,29 @@ double TimedJob::compute_job_step_ms() {
   return step_ms;
 }
 
+double TimedJob::compute_link_utilization(int host_id) {
+  const auto compute_byte_time = [this](int id) { return get_speed(id).traffic_share / get_speed(id).link_mib_s; };
+  double max_time = compute_byte_time(host_id);
+  for (const Peer& peer : get_latest_membership()->hosts)
+    max_time = std::max(max_time, compute_byte_time(peer.host_id));
+  return compute_byte_time(host_id) / max_time;
+}
+
+// Each measurement has an error of up to 30%.
+StageWork TimedJob::measure_stage_work(int host_id) {
+  const HostSpeed& speed = get_speed(host_id);
+  const auto measure_rate = [this](double mib_s) {
+    return static_cast<std::uint32_t>(1024 * mib_s * static_cast<double>(70 + draw_below(61)) / 100);
+  };
+  return {speed.cpu_percent, measure_rate(speed.link_mib_s * compute_link_utilization(host_id)),
+          measure_rate(speed.link_mib_s)};
+}
+
+// The senders' windows fill the queue of the link that limits the stage.
+Nanoseconds TimedJob::compute_queueing_delay(int host_id) {
+  return get_program().is_in_stage && compute_link_utilization(host_id) > 0.99 ? 150 * kMillisecondNs : 0;
+}
+
 void TimedJob::monitor_host(SimulatedHost& host, double job_step_ms) {
   const Nanoseconds now = get_time();
   const int host_id = host.get_peer().host_id;
@@ -79,13 +102,17 @@ void TimedJob::monitor_host(SimulatedHost& host, double job_step_ms) {
   const double phase_ms = job_step_ms * static_cast<double>(1 + draw_below(999)) / 1000;
   const bool is_waiting_for_disk = time.disk_ms == job_step_ms && phase_ms >= time.compute_ms;
   const bool is_busy = phase_ms < time.compute_ms || is_waiting_for_disk || now < get_speed(host_id).stall_end_time;
-  monitor.meter.add_sample(kTickNs, {is_busy, phase_ms < time.disk_ms, is_waiting_for_disk});
+  const bool is_in_stage = get_program().is_in_stage;
+  const bool is_paused = get_speed(host_id).is_agent_late && draw_below(10) != 0;
+  monitor.meter.add_sample(kTickNs, is_in_stage ? LoadSample{.is_busy = is_paused, .is_paused = is_paused}
+                                                : LoadSample{is_busy, phase_ms < time.disk_ms, is_waiting_for_disk});
 
   const HostPhase phase = host.find_stepping_epoch() != nullptr ? HostPhase::kRunning : HostPhase::kRecovering;
   JobPerformance performance{.progress = {.completed_step_count = static_cast<std::uint64_t>(completed_step_count_),
                                           .step_count = step_count_}};
-  monitor.node.observe_host(now, placement, {.host_id = host_id, .phase = phase, .load = monitor.meter.get_load()},
-                            performance.progress);
+  HostActivity activity{.host_id = host_id, .phase = phase, .load = monitor.meter.get_load()};
+  if (is_in_stage) activity.stage_work = measure_stage_work(host_id);
+  monitor.node.observe_host(now, placement, activity, performance.progress);
   send_status(host_id);
   performance.busy_percent = monitor.meter.get_average_busy_percent();
   if (const SlowHostDetector* const detector = monitor.node.get_detector()) {
@@ -100,13 +127,14 @@ void TimedJob::send_status(int host_id) {
   const HostSpeed& speed = get_speed(host_id);
   for (StatusNode::Transmission& transmission : monitors_.at(host_id).node.on_tick(get_time())) {
     if (draw_below(100) < speed.loss_percent) continue;
-    schedule_event(speed.send_delay_ns + kMillisecondNs + draw_below(4 * kMillisecondNs),
-                   [this, sent = std::move(transmission)] {
-                     if (!get_hosts().contains(sent.destination.port) || is_paused(sent.destination.port)) return;
-                     const int receiver_id = get_hosts().at(sent.destination.port)->get_peer().host_id;
-                     monitors_[receiver_id].node.on_message(get_time(), sent.message);
-                     send_status(receiver_id);
-                   });
+    schedule_event(
+        speed.send_delay_ns + compute_queueing_delay(host_id) + kMillisecondNs + draw_below(4 * kMillisecondNs),
+        [this, sent = std::move(transmission)] {
+          if (!get_hosts().contains(sent.destination.port) || is_paused(sent.destination.port)) return;
+          const int receiver_id = get_hosts().at(sent.destination.port)->get_peer().host_id;
+          monitors_[receiver_id].node.on_message(get_time(), sent.message);
+          send_status(receiver_id);
+        });
   }
 }
 

@@ -14,6 +14,11 @@ struct HostSpeed {
   Nanoseconds send_delay_ns = 0;
   int loss_percent = 0;
   Nanoseconds stall_end_time = 0;  // Until then the host is busy, and the job completes no step.
+  // These are for a stage, in which all hosts send to each other.
+  double link_mib_s = 100;
+  double traffic_share = 1;  // The bytes that it receives, relative to the others.
+  std::uint8_t cpu_percent = 20;
+  bool is_agent_late = false;  // It runs a tenth of the time.
 };
 
 class TimedJob : public SimulatedJob {
@@ -23,6 +28,7 @@ class TimedJob : public SimulatedJob {
 
   TimedJob(int host_count, std::uint64_t step_count, const NetworkModel& model = kCloudNetwork);
 
+  void begin_stage() { set_program({.is_step_loop = true, .is_in_stage = true}); }
   // Returns the seconds since the first step.
   double run_all_steps();
 
@@ -48,6 +54,10 @@ class TimedJob : public SimulatedJob {
   [[nodiscard]] StepTime compute_step_time(const SimulatedHost& host);
   // Infinite while the job recovers or stalls.
   [[nodiscard]] double compute_job_step_ms();
+  // The share of its link's rate that the host uses in a stage.
+  [[nodiscard]] double compute_link_utilization(int host_id);
+  [[nodiscard]] StageWork measure_stage_work(int host_id);
+  [[nodiscard]] Nanoseconds compute_queueing_delay(int host_id);
   void monitor_host(SimulatedHost& host, double job_step_ms);
   void send_status(int host_id);
 

@@ -33,13 +33,15 @@ class LeaderGroupTest : public testing::Test {
     for (layout.own_index = 0; layout.own_index < kHostCount; ++layout.own_index) {
       LeaderGroup& group =
           groups_.emplace_back(std::make_shared<HostLayout>(layout), std::make_shared<CopyClient>(), 1);
-      servers_.emplace_back(std::move(listeners[layout.own_index]), layout.leaders[layout.own_index].server.key,
-                            [this, &group](Bytes request) {
-                              std::vector<std::byte> reply =
-                                  group.handle_request(request.first(request.size() - sizeof(RequestTrailer)));
-                              if (++request_count_ % kRequestsPerLostReply == 0) throw std::runtime_error("disconnect");
-                              return reply;
-                            });
+      servers_.emplace_back(
+          std::move(listeners[layout.own_index]), layout.leaders[layout.own_index].server.key,
+          [this, &group, host = layout.own_index](Bytes request) {
+            if (host == 0) ++coordinator_request_count_;
+            std::vector<std::byte> reply = group.handle_request(request.first(request.size() - sizeof(RequestTrailer)));
+            if (++request_count_ % kRequestsPerLostReply == 0) throw std::runtime_error("disconnect");
+            return reply;
+          },
+          transport::RequestServer::kMaxConnectionCount, kMaxMessageBytes);
     }
   }
   ~LeaderGroupTest() override {
@@ -53,6 +55,7 @@ class LeaderGroupTest : public testing::Test {
   }
 
   std::atomic<int> request_count_ = 0;
+  std::atomic<std::size_t> coordinator_request_count_ = 0;
   std::deque<LeaderGroup> groups_;
   std::deque<transport::RequestServer> servers_;
 };
@@ -66,6 +69,15 @@ TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) {
     }
     EXPECT_EQ(group.broadcast_value(host, kHostCount - 1), kHostCount - 1);
   });
+}
+
+// Each child sends its values, and fetches the result. Some requests are repeated.
+TEST_F(LeaderGroupTest, AGatherCostsTheCoordinatorFewerRequestsThanThereAreHosts) {
+  constexpr std::size_t kGatherCount = 20;
+  run_on_all_hosts([](std::size_t host, LeaderGroup& group) {
+    for (std::size_t index = 0; index < kGatherCount; ++index) group.gather_values(host);
+  });
+  EXPECT_LT(coordinator_request_count_, kGatherCount * kHostCount * 2 / 3);
 }
 
 TEST_F(LeaderGroupTest, AServiceGetsEachRequestOnceAndAllLeadersGetItsMessagesInOneOrder) {

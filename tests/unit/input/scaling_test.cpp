@@ -1,6 +1,9 @@
 // Costs that grow with the hosts or the files of a job. See journal/bugs/tests/open-bugs.md.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <deque>
@@ -18,27 +21,37 @@ namespace rankscan::input {
 namespace {
 
 // A leader sends each chunk to all hosts in turn.
-TEST(KnownIssueScaling, ALeaderKeepsItsConnectionsTo200Hosts) {
-  constexpr int kHostCount = 200;
-  raise_descriptor_limit(std::size_t{8} * kHostCount, "the test's servers");
-  std::atomic<int> connection_count = 0;
-  const auto handle_request = [&](Bytes /*request*/) {
-    thread_local bool is_counted = false;  // A server has a thread for each connection.
-    connection_count += std::exchange(is_counted, true) ? 0 : 1;
-    return std::vector<std::byte>();
-  };
+TEST(Scaling, ALeaderKeepsItsConnectionsToAllHosts) {
+  constexpr std::size_t kHostCount = 300;
+  raise_descriptor_limit(8 * kHostCount, "the test's servers");
   std::deque<transport::RequestServer> servers;
   std::vector<ServerAddress> addresses;
-  for (int host = 0; host < kHostCount; ++host) {
+  std::vector<FileDescriptor> listeners;
+  for (std::size_t host = 0; host < kHostCount; ++host) {
     FileDescriptor listener = transport::listen_for_streams(transport::get_loopback_address());
     addresses.push_back({transport::get_bound_address(listener.get()), transport::generate_key()});
-    servers.emplace_back(std::move(listener), addresses.back().key, handle_request);
+    listeners.emplace_back(::dup(listener.get()));
+    servers.emplace_back(std::move(listener), addresses.back().key, [](Bytes) { return std::vector<std::byte>(); });
   }
   CopyClient client;
-  for (int request = 0; request < 2 * kHostCount; ++request) {
-    client.send_request(addresses[request % kHostCount], 0, {}, {});
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(connection_count, kHostCount), "connection_count");
+  client.set_max_idle_stream_count(reserve_connections(kHostCount));
+  for (const ServerAddress& address : addresses) client.send_request(address, 0, {}, {});
+  for (const FileDescriptor& listener : listeners) ::shutdown(listener.get(), SHUT_RDWR);
+  for (const ServerAddress& address : addresses) EXPECT_NO_THROW(client.send_request(address, 0, {}, {}));
+}
+
+TEST(Scaling, OnlyALargeJobRaisesTheLimitOfDescriptors) {
+  rlimit original{};
+  ::getrlimit(RLIMIT_NOFILE, &original);
+  rlimit limit{1024, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_EQ(reserve_connections(64), 256);
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(limit.rlim_cur, 1024);
+  EXPECT_EQ(reserve_connections(500), 1500);
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_GT(limit.rlim_cur, 2 * 1500);
+  ::setrlimit(RLIMIT_NOFILE, &original);
 }
 
 // A plan sorts all chunks of the set, so a reader for each of n tasks that have written one costs n^2 log n.

@@ -29,11 +29,10 @@ std::uint64_t simulate_rounds(const std::vector<std::uint64_t>& costs, std::size
   std::vector<std::uint64_t> end_rounds(host_count);
   std::set<std::size_t> assigned;
   for (std::uint64_t round = 0; assigned.size() < costs.size() && round < 100'000; ++round) {
-    std::vector<TaskDemand> demands(host_count);
+    std::map<std::size_t, TaskDemand> demands;
     for (std::size_t host = 0; host < host_count; ++host) demands[host].idle_count = end_rounds[host] <= round ? 1 : 0;
-    const auto assignments = dispatcher.assign_tasks(demands, round * std::chrono::milliseconds(100));
-    for (std::size_t host = 0; host < host_count; ++host) {
-      for (const std::size_t index : assignments[host]) {
+    for (const auto& [host, task_indices] : dispatcher.assign_tasks(demands, round * std::chrono::milliseconds(100))) {
+      for (const std::size_t index : task_indices) {
         EXPECT_NE(get_locality(host, index), TaskLocality::kUnavailable);
         EXPECT_TRUE(assigned.insert(index).second);
         end_rounds[host] = round + costs[index];

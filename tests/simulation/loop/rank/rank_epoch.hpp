@@ -36,6 +36,7 @@ class RankEpoch {
   [[nodiscard]] Nanoseconds get_time() const;
 
   void wait_until(protocol::PendingCall& pending, protocol::Goal goal, std::span<const Bytes> caller_memory = {});
+  static void set_spinning_enabled(bool /*is_enabled*/) {}  // A simulated rank never spins.
   bool test(protocol::PendingCall& pending, protocol::Goal goal) { return engine_.poll(pending, goal); }
 
   // A simulated rank has no idle callback.
