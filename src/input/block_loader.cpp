@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <unordered_map>
 #include <utility>
@@ -102,6 +103,36 @@ BlockPlan::BlockPlan(const SetRecord& record, std::uint64_t block_bytes) {
     const std::size_t last_block = find_block(steps.end - 1);
     for (std::size_t block = find_block(steps.begin); block <= last_block; ++block) chunks_[block].push_back(index);
   }
+  for (const std::vector<std::uint32_t>& indices : chunks_) {
+    std::vector<IndexedChunk>& chunks = indexed_chunks_.emplace_back();
+    chunks.reserve(indices.size());
+    for (const std::uint32_t index : indices) {
+      const auto begin = static_cast<std::uint32_t>(record.chunks[index].partitions.begin);
+      const auto end = static_cast<std::uint32_t>(record.chunks[index].partitions.end);
+      chunks.push_back({std::bit_ceil(end - begin), begin, end, index});
+    }
+    std::ranges::stable_sort(chunks, {}, &IndexedChunk::get_key);
+  }
+}
+
+std::vector<std::uint32_t> BlockPlan::find_chunks(std::size_t block, PartitionRange partitions) const {
+  const std::vector<IndexedChunk>& chunks = indexed_chunks_[block];
+  const auto find_key = [&](std::uint32_t max_length, std::uint64_t first_partition) {
+    return std::ranges::lower_bound(chunks, std::pair(max_length, static_cast<std::uint32_t>(first_partition)), {},
+                                    &IndexedChunk::get_key);
+  };
+  std::vector<std::uint32_t> indices;
+  for (auto chunk = chunks.begin(); chunk != chunks.end();) {
+    const std::uint32_t max_length = chunk->max_length;
+    const auto end = find_key(max_length, partitions.end);
+    for (chunk = find_key(max_length, partitions.begin - std::min<std::uint64_t>(partitions.begin, max_length));
+         chunk != end; ++chunk) {
+      if (chunk->end_partition > partitions.begin) indices.push_back(chunk->chunk_index);
+    }
+    chunk = find_key(max_length + 1, 0);
+  }
+  if (!std::ranges::is_sorted(indices)) std::ranges::sort(indices);
+  return indices;
 }
 
 std::size_t BlockPlan::find_block(std::uint64_t step) const noexcept {
@@ -116,10 +147,10 @@ class BlockLoader::Pieces {
     slots_.clear();
     buffers_.pieces.bytes.clear();
     buffers_.read_state.fault.clear();
-    for (const std::uint32_t index : loader.plan_->get_chunks(loader.plan_->find_block(steps.begin))) {
+    for (const std::uint32_t index : loader.plan_->find_chunks(loader.plan_->find_block(steps.begin), partitions)) {
       const ChunkDescriptor& chunk = loader.record_->chunks[index];
+      if (chunk.steps.intersect(steps).is_empty()) continue;
       const PartitionRange common = chunk.partitions.intersect(partitions);
-      if (common.is_empty() || chunk.steps.intersect(steps).is_empty()) continue;
       for (std::uint64_t partition = common.begin; partition < common.end; ++partition) {
         slots_.push_back({chunk.id, partition});
       }

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "input/data_set_state.hpp"
@@ -36,12 +37,24 @@ class BlockPlan {
   }
   // The indices of the chunks that overlap it, ascending.
   [[nodiscard]] std::span<const std::uint32_t> get_chunks(std::size_t block) const noexcept { return chunks_[block]; }
+  // Those of them that have any of `partitions`. The time does not grow with the number of the others.
+  [[nodiscard]] std::vector<std::uint32_t> find_chunks(std::size_t block, PartitionRange partitions) const;
   [[nodiscard]] std::uint64_t get_mean_cell_bytes() const noexcept { return mean_cell_bytes_; }
 
  private:
+  struct IndexedChunk {
+    std::uint32_t max_length = 0;  // The number of its partitions, rounded up to a power of two.
+    std::uint32_t first_partition = 0;
+    std::uint32_t end_partition = 0;
+    std::uint32_t chunk_index = 0;
+
+    [[nodiscard]] auto get_key() const noexcept { return std::pair(max_length, first_partition); }
+  };
+
   std::uint64_t mean_cell_bytes_ = 0;
   std::vector<std::uint64_t> end_steps_;
   std::vector<std::vector<std::uint32_t>> chunks_;
+  std::vector<std::vector<IndexedChunk>> indexed_chunks_;  // The same, by their keys.
 };
 
 struct LoadedPieces {

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <deque>
+#include <random>
 
 #include "harness/subprocess.hpp"
 #include "input/block_loader.hpp"
@@ -66,6 +67,28 @@ TEST(Scaling, TheReadersOfASetShareOneBlockPlan) {
   const BlockLoader first(*set.get_state(), 1024);
   const BlockLoader second(*set.get_state(), 1024);
   EXPECT_EQ(&first.get_plan(), &second.get_plan());
+}
+
+TEST(Scaling, ABlockPlanFindsExactlyTheChunksOfAPartitionRange) {
+  constexpr std::uint64_t kPartitionCount = 300;
+  std::mt19937_64 random(1);
+  const auto make_range = [&] {
+    const std::uint64_t begin = random() % kPartitionCount;
+    return PartitionRange{begin, std::min(kPartitionCount, begin + 1 + (random() % kPartitionCount >> random() % 9))};
+  };
+  SetRecord record;
+  record.definition.step_count = 1;
+  record.definition.partition_count = kPartitionCount;
+  for (std::uint64_t id = 0; id < 500; ++id) record.chunks.push_back({id, 1, {0, 1}, make_range()});
+  const BlockPlan plan(record, 1024);
+  for (int query = 0; query < 500; ++query) {
+    const PartitionRange partitions = make_range();
+    std::vector<std::uint32_t> expected;
+    for (std::uint32_t index = 0; index < record.chunks.size(); ++index) {
+      if (!record.chunks[index].partitions.intersect(partitions).is_empty()) expected.push_back(index);
+    }
+    ASSERT_EQ(plan.find_chunks(0, partitions), expected) << "query " << query;
+  }
 }
 
 }  // namespace
