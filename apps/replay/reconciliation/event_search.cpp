@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
@@ -53,6 +54,23 @@ void EventSearch::check_events(EventReader& reader, EventRange range) const {
                         [&](const EventBatch& batch) { add_key_matches(batch, matches); });
     refuse_unless_keys_restart(matches, message);
   }
+}
+
+bool EventSearch::has_match(EventReader& reader, EventRange range) const {
+  while (range.begin < range.end) {
+    const std::span<const Event> events = reader.read_events(range);
+    const std::uint64_t begin = std::exchange(range.begin, range.begin + events.size());
+    if (!may_have_searched_event(events)) continue;
+    EventBatch batch{begin, {events.begin(), events.end()}};
+    batch.annotations = reader.read_annotations({begin, range.begin});
+    try {
+      check_single_events(batch);
+    } catch (const InputError&) {
+      return true;
+    }
+    if (!describe_repeated_trade(batch).empty()) return true;
+  }
+  return false;
 }
 
 void EventSearch::check_single_events(const EventBatch& batch) const {

@@ -31,6 +31,9 @@ class EventSearch {
 
   // Throws InputError. It may also read events near `range`.
   void check_events(EventReader& reader, EventRange range) const;
+  // Returns false only if check_events would accept `range`. It reads no other events, and keeps the reader's
+  // selection.
+  [[nodiscard]] bool has_match(EventReader& reader, EventRange range) const;
 
  private:
   // A hash is 0 if it is not searched.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -14,15 +13,10 @@
 #include "replay/input/input_error.hpp"
 #include "replay/migration/shard_import.hpp"
 #include "replay/reconciliation/input_history.hpp"
+#include "replay/worker/event_check.hpp"
 #include "replay/worker/notice_channel.hpp"
 
 namespace rankscan::replay {
-namespace {
-
-constexpr std::uint64_t kMaxCheckTaskCount = 1024;
-constexpr std::uint64_t kMinCheckTaskEventCount = 1 << 20;
-
-}  // namespace
 
 InputStages::InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan,
                          std::string notice_path, TaskOptions callbacks,
@@ -43,7 +37,9 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set() {
                                                                                         : import_legacy_shards());
   if (input->is_temporary) temporary_sets_.push_back(input->events);
   try {
-    if (!input->is_accepted) check_events(input);
+    if (!input->is_accepted)
+      run_check_stages(
+          communicator_, input, [&] { return check_metadata(input); }, callbacks_);
   } catch (const Error& error) {
     // Bad input commits nothing, but the events of an earlier job stay.
     if (error.status().code() == StatusCode::kInvalidArgument && form == InputForm::kDeliveredFiles &&
@@ -176,40 +172,12 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
   return result;
 }
 
-EventCheck InputStages::check_metadata(const std::shared_ptr<const IngestedInput>& input) const {
+std::optional<EventCheck> InputStages::check_metadata(const std::shared_ptr<const IngestedInput>& input) const {
   check_event_count(input->totals.event_count, trade_input_.expected_event_count);
   InputConfig input_config = config_.input;
   input_config.event_set = input;
   EventSource source(input_config);
   return check_input_metadata(source, trade_input_.schema, config_.opening_name);
-}
-
-// The first stage reads no event. Each process reads the opening books once, for all its tasks.
-void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input) {
-  std::mutex mutex;
-  std::optional<EventCheck> event_check;
-  const auto get_event_check = [&]() -> const EventCheck& {
-    const std::scoped_lock lock(mutex);
-    return event_check ? *event_check : event_check.emplace(check_metadata(input));
-  };
-  const auto check_ranges = [&](const char* stage, const Partition& ranges) {
-    const auto run_task = [&](const TaskContext& context) {
-      const EventCheck& check_range = get_event_check();
-      if (!check_range) return std::vector<std::byte>();
-      EventSetReader reader(input, context.stop_token);
-      check_range(reader, ranges.get_range(context.task_index, 0));
-      return std::vector<std::byte>(1);
-    };
-    TaskOptions options = callbacks_;
-    options.stage = stage;
-    const std::vector<Task> tasks(ranges.step_count, {"the opening books"});
-    return !run_tasks(communicator_, tasks, run_task, options).front().summary.empty();
-  };
-  const std::uint64_t event_count = input->totals.event_count;
-  if (check_ranges("check", {})) {
-    check_ranges("check events",
-                 {event_count, std::min(event_count / kMinCheckTaskEventCount + 1, kMaxCheckTaskCount)});
-  }
 }
 
 }  // namespace rankscan::replay

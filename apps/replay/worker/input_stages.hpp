@@ -37,8 +37,7 @@ class InputStages {
   [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input,
                                                std::uint64_t step_count);
   [[nodiscard]] IngestOptions make_ingest_options(const std::string& directory) const;
-  [[nodiscard]] EventCheck check_metadata(const std::shared_ptr<const IngestedInput>& input) const;
-  void check_events(const std::shared_ptr<const IngestedInput>& input);
+  [[nodiscard]] std::optional<EventCheck> check_metadata(const std::shared_ptr<const IngestedInput>& input) const;
 
   Communicator& communicator_;
   const ReplayConfig& config_;
