@@ -15,20 +15,21 @@
 namespace rankscan::replay {
 namespace {
 
-// The channels of what each sort of the join writes. The edits and the links have a partition for each block.
+// The channels of what each sort of the join writes. The last two have a partition for each block.
 constexpr std::size_t kTradeChannel = 0;
-constexpr std::size_t kEditChannel = 1;
-constexpr std::size_t kLinkChannel = 2;
+constexpr std::size_t kLinkChannel = 1;
+constexpr std::size_t kEditChannel = 2;
+constexpr std::size_t kUnsentRowChannel = 3;  // A copy of the links of the kind kTradeOfUnsentRow.
 
 constexpr std::uint64_t kEncodedRowBytes = 192;
 
-// Passes the sorted records of one partition of all `shuffles` to `consume`.
+// Passes the sorted records of the task's partition of all `shuffles` to `consume`.
 template <typename Record, typename Consumer>
-auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, std::size_t partition,
-                    const InputLayout& layout, const TaskContext& context, const Consumer& consume) {
+auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, const InputLayout& layout,
+                    const TaskContext& context, const Consumer& consume) {
   ExternalSorter<Record> sorter(layout.limits);
   for (const Shuffle& shuffle : shuffles) {
-    shuffle.visit_records<Record>(channel, partition, context,
+    shuffle.visit_records<Record>(channel, context.task_index, context,
                                   [&](Record&& record) { sorter.add_record(std::move(record)); });
   }
   sorter.finish_input();
@@ -201,7 +202,7 @@ EarliestError compare_rows(const InputLayout& layout, const Candidates& candidat
                            const TaskContext& context) {
   EarliestError error;
   for (std::size_t index = 0; index < candidates.value_comparisons.size(); ++index) {
-    sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, context.task_index, layout, context,
+    sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, layout, context,
                              [&](ExternalSorter<ValueUse>& sorter) {
                                check_equal_rows(layout, candidates.value_comparisons[index], sorter, error);
                              });
@@ -211,9 +212,8 @@ EarliestError compare_rows(const InputLayout& layout, const Candidates& candidat
 
 void send_unsent_rows(ParsedInput& input, const Shuffle& links, std::size_t block_index, ShuffleWriter& writer) {
   std::vector<ChainLink> unsent_rows;
-  links.visit_records<ChainLink>(kLinkChannel, block_index, writer.get_context(), [&](const ChainLink& link) {
-    if (link.kind == ChainLink::Kind::kTradeOfUnsentRow) unsent_rows.push_back(link);
-  });
+  links.visit_records<ChainLink>(kUnsentRowChannel, block_index, writer.get_context(),
+                                 [&](const ChainLink& link) { unsent_rows.push_back(link); });
   if (unsent_rows.empty()) return;
   std::sort(unsent_rows.begin(), unsent_rows.end());
   const NumberedBlock block(input.get_layout(), block_index, input.open_block(block_index, writer.get_context()));
@@ -223,8 +223,8 @@ void send_unsent_rows(ParsedInput& input, const Shuffle& links, std::size_t bloc
     const auto end = std::lower_bound(next, unsent_rows.end(), ChainLink{first_index + batch.row_count});
     if (next == end) continue;
     for (const PackedBatch rows = block.load_batch(batch); next != end; ++next) {
-      writer.send_record(kTradeChannel,
-                         TradeRow{next->other_index, block.get_row(batch, rows, next->row_index - first_index)});
+      writer.append_record(kTradeChannel, next->trade_partition,
+                           TradeRow{next->other_index, block.get_row(batch, rows, next->row_index - first_index)});
     }
   }
 }
@@ -258,16 +258,22 @@ class JoinStages {
   Shuffle run_sort(const Stage& stage, ShuffleRetention retention, const Function& sort_rows) {
     const std::size_t block_count = layout_.blocks.size();
     auto [summaries, shuffle] = stages_.write_shuffle(
-        stage, {{partition_count_, block_count, block_count}, byte_count_}, retention, [&](ShuffleWriter& writer) {
+        stage, {{partition_count_, partition_count_, block_count, block_count}, byte_count_}, retention,
+        [&](ShuffleWriter& writer) {
           const auto send_to_block = [&](std::size_t channel, const auto& record) {
             const auto block = std::ranges::upper_bound(layout_.blocks, record.row_index, {},
                                                         [](const LayoutBlock& entry) { return entry.rows.end; });
             writer.append_record(channel, block - layout_.blocks.begin(), record);
           };
+          const auto partition = static_cast<std::uint32_t>(writer.get_task_index());
+          const auto add_link = [&](const ChainLink& link) {
+            writer.send_record(kLinkChannel, link);
+            if (link.kind == ChainLink::Kind::kTradeOfUnsentRow) send_to_block(kUnsentRowChannel, link);
+          };
           return sort_rows(
               writer.get_context(),
-              JoinOutput{std::bind_front(send_to_block, kEditChannel), std::bind_front(send_to_block, kLinkChannel),
-                         [&](const TradeRow& row) { writer.send_record(kTradeChannel, row); }});
+              JoinOutput{std::bind_front(send_to_block, kEditChannel), add_link,
+                         [&](const TradeRow& row) { writer.append_record(kTradeChannel, partition, row); }, partition});
         });
     result_.summary.has_unresolved_link = false;  // This sort has replaced the links.
     for (const JoinSummary& summary : summaries) result_.summary.add_summary(summary);
@@ -295,14 +301,12 @@ class JoinStages {
 
   // One round of pointer jumping.
   Shuffle follow_corrections(const Shuffle& links) {
-    Stage stage = input_.make_block_stage("follow corrections", amending_blocks_);
-    stage.get_locality = [this, get_block_locality = links.make_locality(kLinkChannel)](std::size_t task) {
-      return get_block_locality(amending_blocks_[task]);
+    const auto sort_links = [&](const TaskContext& context, const JoinOutput& output) {
+      return sort_partition<ChainLink>({&links, 1}, kLinkChannel, layout_, context,
+                                       [&](auto& sorter) { return follow_links(layout_, sorter, output); });
     };
-    return run_sort(stage, ShuffleRetention::kCopied, [&](const TaskContext& context, const JoinOutput& output) {
-      return sort_partition<ChainLink>({&links, 1}, kLinkChannel, amending_blocks_[context.task_index], layout_,
-                                       context, [&](auto& sorter) { return follow_links(layout_, sorter, output); });
-    });
+    return run_sort(make_partition_stage("follow corrections", links, kLinkChannel), ShuffleRetention::kCopied,
+                    sort_links);
   }
 
   Shuffle join_by_trade() {
@@ -318,10 +322,10 @@ class JoinStages {
           }));
     }
     const auto sort_trades = [&](const TaskContext& context, const JoinOutput& output) {
-      return sort_partition<TradeRow>(result_.shuffles, kTradeChannel, context.task_index, layout_, context,
+      return sort_partition<TradeRow>(result_.shuffles, kTradeChannel, layout_, context,
                                       [&](auto& rows) { return amend_trades(layout_, rows, output); });
     };
-    Shuffle edits = run_sort(make_partition_stage("amend", result_.shuffles.back(), kTradeChannel),
+    Shuffle edits = run_sort(make_partition_stage("amend", result_.shuffles.front(), kTradeChannel),
                              ShuffleRetention::kReplicated, sort_trades);
     if (has_unsent_row) result_.shuffles.pop_back();
     return edits;
@@ -330,7 +334,7 @@ class JoinStages {
   StageRunner& stages_;
   ParsedInput& input_;
   const InputLayout& layout_;
-  std::vector<std::size_t> amending_blocks_;  // Those with an amendment. No other has links.
+  std::vector<std::size_t> amending_blocks_;  // Those with an amendment. No other has unsent rows.
   std::uint64_t amendment_count_ = 0;
   std::uint64_t byte_count_ = 0;  // An estimate, of all rows that take part.
   std::size_t partition_count_ = 0;

@@ -114,8 +114,11 @@ class KeyJoin {
         if (link.kind != ChainLink::Kind::kEarlierCorrection) output_.add_link(link);
         correction = link;
       } else if (correction && correction->row_index == link.row_index) {
-        link_unsent_row(link.other_index, correction->other_index,
-                        correction->kind != ChainLink::Kind::kEarlierCorrection);
+        if (correction->kind == ChainLink::Kind::kEarlierCorrection) {
+          link_to_correction(link.other_index, correction->other_index);
+        } else {
+          link_unsent_row(link.other_index, correction->other_index, correction->trade_partition);
+        }
       }
     }
     return std::move(summary_);
@@ -249,9 +252,9 @@ class KeyJoin {
     if (!std::exchange(state.has_trade_row, true)) add_trade_row({trade.index, trade});
     if (row.action == RowAction::kCorrect && defines_key(row)) {
       // A trade with one correction needs no further stage. Further ones would fill the join's checkpoint.
-      if (!keeps_trade_rows_) return link_unsent_row(row.index, trade.index, true);
+      if (!keeps_trade_rows_) return link_unsent_row(row.index, trade.index, output_.partition);
       release_trade_rows();
-      output_.add_link({row.index, ChainLink::Kind::kTrade, trade.index});
+      output_.add_link({row.index, ChainLink::Kind::kTrade, trade.index, output_.partition});
     }
     add_trade_row({trade.index, std::move(row)});
   }
@@ -323,21 +326,21 @@ class KeyJoin {
     } else if (target.action == RowAction::kBook) {
       add_to_trade(std::move(row), target, state);
     } else if (target.action == RowAction::kCorrect) {
-      link_unsent_row(row.index, target.index, false);
+      link_to_correction(row.index, target.index);
     } else {
       refuse_row(row, key, &target, "the {row} refers to the key {key}, which is that of a cancellation ({earlier})");
     }
   }
 
-  void link_unsent_row(std::uint64_t row_index, std::uint64_t target_index, bool is_target_trade) {
-    if (is_target_trade) {
-      summary_.has_unsent_row = true;
-      output_.add_link({row_index, ChainLink::Kind::kTradeOfUnsentRow, target_index});
-    } else {
-      summary_.has_unresolved_link = true;
-      output_.add_link({row_index, ChainLink::Kind::kEarlierCorrection, target_index});
-      output_.add_link({target_index, ChainLink::Kind::kLaterAmendment, row_index});
-    }
+  void link_unsent_row(std::uint64_t row_index, std::uint64_t trade_index, std::uint32_t trade_partition) {
+    summary_.has_unsent_row = true;
+    output_.add_link({row_index, ChainLink::Kind::kTradeOfUnsentRow, trade_index, trade_partition});
+  }
+
+  void link_to_correction(std::uint64_t row_index, std::uint64_t correction_index) {
+    summary_.has_unresolved_link = true;
+    output_.add_link({row_index, ChainLink::Kind::kEarlierCorrection, correction_index});
+    output_.add_link({correction_index, ChainLink::Kind::kLaterAmendment, row_index});
   }
 
   static auto get_identity(const Row& row) {

@@ -59,8 +59,13 @@ struct ChainLink {
   std::uint64_t row_index = 0;
   Kind kind = Kind::kTrade;
   std::uint64_t other_index = 0;
+  std::uint32_t trade_partition = 0;  // With the first two kinds.
 
-  static auto get_fields(auto& self) { return std::tie(self.row_index, self.kind, self.other_index); }
+  // Neighbouring rows share a partition, so that their links compress better.
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_object(row_index / 256); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.row_index, self.kind, self.other_index, self.trade_partition);
+  }
   friend bool operator<(const ChainLink& left, const ChainLink& right) { return get_fields(left) < get_fields(right); }
 };
 
@@ -69,7 +74,6 @@ struct TradeRow {
   std::uint64_t trade_index = 0;
   Row row;
 
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_object(trade_index); }
   static auto get_fields(auto& self) { return std::tie(self.trade_index, self.row); }
   friend bool operator<(const TradeRow& left, const TradeRow& right) {
     return std::tie(left.trade_index, left.row.index) < std::tie(right.trade_index, right.row.index);
@@ -121,6 +125,8 @@ struct JoinOutput {
   std::function<void(const RowEdit&)> add_edit;
   std::function<void(const ChainLink&)> add_link;
   std::function<void(const TradeRow&)> add_trade_row;
+  // Of the first sort, and so of the third for its trades. Their rows then need not be divided again.
+  std::uint32_t partition = 0;
 };
 
 // The value of KeyUse::hash.
