@@ -92,6 +92,13 @@ struct SetBuilder::DirectoryReport {
   }
 };
 
+struct SetBuilder::SharingReport {
+  bool may_be_shared = false;
+  input::CopyReport copies{};
+
+  static auto get_fields(auto& self) { return std::tie(self.may_be_shared, self.copies); }
+};
+
 SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
                        std::function<void(DataSetWriter&)> write_task, DataSetOptions options,
                        std::shared_ptr<TaskLog> log, std::uint64_t origin_id)
@@ -289,27 +296,61 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
   for (const DirectoryReport& report : reports) {
     for (const RecordSummary& summary : report.records) kept_origin_ids.push_back(summary.origin_id);
   }
-  const std::vector<HostFlag> sharing_reports = gather_job_results(
-      context, [probe_name, kept_origin_ids, writer = set.writer, must_clean = is_new && !is_committed_,
-                is_only_host = layout.leaders.size() == 1,
-                is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
-        if (must_clean) input::remove_abandoned_sets(directory, writer, kept_origin_ids);
-        if (!is_only_host) return HostFlag{!probe_name.empty() && directory.read_status(probe_name).has_value()};
-        if (is_only_machine) return HostFlag();
-        directory.create();
-        return HostFlag{directory.is_on_network_file_system()};
-      });
-  is_shared_ = std::ranges::all_of(sharing_reports, &HostFlag::is_set);
+  const auto find_probe = [probe_name, kept_origin_ids, writer = set.writer, must_clean = is_new && !is_committed_,
+                           is_only_host = layout.leaders.size() == 1,
+                           is_only_machine =
+                               layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
+    if (must_clean) input::remove_abandoned_sets(directory, writer, kept_origin_ids);
+    if (!is_only_host) return !probe_name.empty() && directory.read_status(probe_name).has_value();
+    if (is_only_machine) return false;
+    directory.create();
+    return directory.is_on_network_file_system();
+  };
+  const bool may_be_shared = wait_for_job(context, state_.get_worker(layout.own_host.resources).submit_job(find_probe));
+  const bool is_located = agree_on_sharing(context, may_be_shared, is_new && !log_->has_all_results());
   has_created_directory_ = has_created_directory_ || reports[is_shared_ ? 0 : layout.own_index].is_directory_absent;
+  if (options_.is_durable && !is_shared_ && !is_committed_) {
+    context.rounds.get_needs().require_machines(count_required_copies(layout));
+  }
+  if (!is_located) {
+    open_store(context);
+    locate_copies(context);
+  }
   return has_started;
 }
 
-void SetBuilder::open_store(const input::HostLayout& layout) {
+// A new set usually has a directory on each host. Its first inspection assumes that, and so saves a round trip.
+bool SetBuilder::agree_on_sharing(const input::LeaderContext& context, bool may_be_shared, bool is_empty) {
+  const bool inspects_early = is_empty && context.layout->leaders.size() > 1;
+  SharingReport own_report{may_be_shared};
+  if (inspects_early) {
+    open_store(context);
+    record_.reset();
+    own_report.copies = inspect_copies(context);
+  }
+  const std::vector<SharingReport> reports = context.group.gather_values(own_report);
+  is_shared_ = std::ranges::all_of(reports, &SharingReport::may_be_shared);
+  if (!inspects_early) return false;
+  if (is_shared_) {
+    // The store has no file yet, and needs other options.
+    sender_.reset();
+    state_.get_files()->close_store();
+    return false;
+  }
+  std::vector<input::CopyReport> copies(reports.size());
+  std::ranges::transform(reports, copies.begin(), &SharingReport::copies);
+  assign_copies(context, copies);
+  return true;
+}
+
+void SetBuilder::open_store(const input::LeaderContext& context) {
+  const input::HostLayout& layout = *context.layout;
   input::StoreOptions options = state_.make_store_options(layout.own_host.resources);
   // Other machines see a file's bytes on a shared file system only after that.
   options.must_synchronise = options.must_synchronise || (is_shared_ && layout.own_host.job_machine_count > 1);
   const std::shared_ptr<input::FragmentStore> store = state_.get_files()->open_store(options);
   if (!sender_) sender_.emplace(store, state_.get_remote());
+  server_ = context.network.serve_set(state_, layout);
 }
 
 std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) const {
@@ -354,12 +395,14 @@ input::CopyReport SetBuilder::inspect_copies(const input::LeaderContext& context
 }
 
 void SetBuilder::locate_copies(const input::LeaderContext& context) {
+  record_ = make_record(*context.layout);
+  assign_copies(context, context.group.gather_values(inspect_copies(context)));
+}
+
+void SetBuilder::assign_copies(const input::LeaderContext& context, std::span<const input::CopyReport> reports) {
   const input::HostLayout& layout = *context.layout;
-  record_ = make_record(layout);
   std::vector<input::HostCopies> copies;
-  for (const input::CopyReport& report : context.group.gather_values(inspect_copies(context))) {
-    copies.push_back(report.get_copies());
-  }
+  for (const input::CopyReport& report : reports) copies.push_back(report.get_copies());
   missing_ = input::plan_copies(layout, copies, definition_.partition_count,
                                 is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
   for (std::size_t host = 0; host < copies.size(); ++host) {
@@ -506,12 +549,6 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
   state_.get_remote()->outdate_placement();
   log_->synchronize(context);
   bool has_running_tasks = open_directories(context);
-  if (options_.is_durable && !is_shared_ && !is_committed_) {
-    context.rounds.get_needs().require_machines(count_required_copies(layout));
-  }
-  open_store(layout);
-  server_ = context.network.serve_set(state_, layout);
-  locate_copies(context);
   // After a recovery, hosts have other partitions. They fetch those while the remaining tasks run.
   if (!record_ && !is_shared_) start_fetch_of_finished_tasks(layout);
   for (int repair_count = 0;; ++repair_count) {

@@ -34,6 +34,7 @@ class SetBuilder {
 
  private:
   struct DirectoryReport;
+  struct SharingReport;
 
   template <typename Result>
   std::optional<Result> poll_job(const input::LeaderContext& context, std::future<Result>& result);
@@ -45,19 +46,23 @@ class SetBuilder {
   void run_disk_check(const input::LeaderContext& context, const std::function<void()>& check);
   void check_transfers(const input::LeaderContext& context);
 
-  // Returns true if any host has started a task.
+  // Also opens the store and locates the copies. Returns true if any host has started a task.
   bool open_directories(const input::LeaderContext& context);
   // Agrees on the origin. Adopts the set that the stage may reuse, and refuses another one or plans its replacement.
   void examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
                        std::span<const input::SetRecord> own_records, bool is_new);
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
-  void open_store(const input::HostLayout& layout);
+  // Sets is_shared_. With `is_empty`, no host has started a task. Returns true if it has also opened the store and
+  // located the copies.
+  bool agree_on_sharing(const input::LeaderContext& context, bool may_be_shared, bool is_empty);
+  void open_store(const input::LeaderContext& context);
   // Reads the new cells of this host's own directory back from the device, once all tasks have finished. Does nothing
   // if the directory is shared. Returns false if there are damaged ones.
   bool verify_own_cells(const input::LeaderContext& context);
   input::CopyReport inspect_copies(const input::LeaderContext& context);
   void locate_copies(const input::LeaderContext& context);
+  void assign_copies(const input::LeaderContext& context, std::span<const input::CopyReport> reports);
   void run_missing_tasks(const input::LeaderContext& context);
   [[nodiscard]] bool has_all_copies() const;
   // The job stores what other hosts have of this host's missing pieces of `chunks`, and returns the rest.
