@@ -23,6 +23,6 @@ and every night read all its events again. Now:
 | 8 million events, about 50,000 books, two runs | 0.6 s | 10.2 and 10.6 s | 11.7 and 12.5 s |
 
 At first each task read the opening books again, which added about 6 s of CPU time to the second night. A process now does it once, and annotations are
-decoded only for a batch with an equal quantity and price. On many hosts the stage reads most events over the network, which was not measured.
+decoded only for a batch with an equal quantity and price. On many hosts the stage read most events over the network, which [a later change](check-of-events-over-the-network.md) has ended.
 
 **Tests:** `SuccessiveNights.{KeyedTradesAreNotBookedAgainUnderAnotherDate,KeysMayRestartEachDay,RowsThatStateLaterDatesNeedNoSearch,OtherBooksShowThatKeysRestartUnderAnotherDate}`.
