@@ -5,8 +5,8 @@ An idle host takes part in no call, and learned only the outcome, which has at m
 
 | Bug | Test |
 |---|---|
-| Its differing copy of a trade file was ignored, in `replay` and in `convert` | `NightWithLateCopy.ItFailsTheJobAlthoughItsHostNeverHasRanks`, `KeptFiles.AConversionFailsForTheDifferingCopyOfAHostWithoutRanks` |
-| It needed all trade files to recompute long books, and above 10 million events it exited with 1 | `HostDirectories.ASpareWithoutTheTradeFileGetsLongBooksFromTheJob` |
+| Its differing copy of a trade file was ignored, in `replay` and in `convert` | `IdleHost.ItsDifferingCopy*`, `NightWithLateCopy.ItFailsTheJobAlthoughItsHostNeverHasRanks`, `KeptFiles.AConversionFailsForTheDifferingCopyOfAHostWithoutRanks` |
+| It needed all trade files to recompute long books, and above 10 million events it exited with 1 | `IdleHost.ASpareWithoutTheTradeFileGetsLongBooksFromTheJob` |
 | Under `rankscan run`, it kept a stale export marker, with status 0 | `ExportJobWithSpare.*` |
 
 ## Options for the first two

@@ -48,7 +48,9 @@ void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
 }
 
 void FinalTasks::run_task(std::function<void()> task) {
-  wait_for_all_hosts(task ? start_detached_task(std::move(task)).share() : std::shared_future<void>());
+  std::shared_future<void> result;
+  if (task) result = start_detached_task(std::move(task));
+  wait_for_all_hosts(result);
 }
 
 // Collective. `phase` owns its data, because it outlives a recovery. Returns whether all writers' books are confirmed.

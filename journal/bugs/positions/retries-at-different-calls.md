@@ -26,7 +26,7 @@ continued with row 1, and the new process began with row 0. Release 0.4.0 refuse
 
 The rerun of a scan stays three lines: the block, `restore_mark(job)` and the call. Two of the 1,877 tests of calls, loops and membership relied on the exemption.
 
-**Tests.** `EqualCallCounts.ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall`, and the same with `AndMakesAnEqualOne`. SWEEP
+**Tests.** `EqualCallCounts.ARestartIsRefusedIfTheFirstBlockSkipsItsFailedCall`, and the same with `AndMakesAnEqualOne`. The whole `PositionSweep`, with its 30 programs, passed again afterwards.
 
 ## A long and a short call of a group in different orders
 **Symptom.** One rank started all-reduces of 4,096 and 8 elements in a group, and the others of 8 and 4,096. Each first call was combined with a second one.

@@ -105,20 +105,40 @@ TEST_F(KeptFiles, AConversionFailsForTheDifferingCopyOfAHostWithoutRanks) {
   }
 }
 
-TEST_F(KeptFiles, AReplayKeepsTheEventsOfAConcurrentJob) {
-  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
-  std::vector<std::string> command =
-      PathFault{"block", "open", "trades.csv", "replay-worker"}.make_wrapper(get_path("blocked"));
-  std::ranges::move(make_rankscan_command("replay -n 3", {"--trades", trades_, "--output", get_path("output")}),
-                    std::back_inserter(command));
-  Subprocess slow_job(command);
-  ASSERT_TRUE(wait_until([&] { return exists(get_path("blocked")); }));
-  ASSERT_EQ(run_rankscan("replay -n 2", {"--trades", trades_, "--output", get_path("output")}).exit_status, 0);
-  const DirectoryContent content = read_directory_content(get_path("output/events"));
-  remove(get_path("blocked"));
-  const ProcessResult result = slow_job.wait();
-  EXPECT_EQ(result.exit_status, 1) << result;
-  EXPECT_EQ(read_directory_content(get_path("output/events")), content);
+// A replay is blocked before its conversion, while another one runs in the same output directory.
+class ConcurrentReplay : public KeptFiles {
+ protected:
+  void SetUp() override {
+    if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  }
+
+  // `options` are those of the blocked replay.
+  bool keeps_other_events(const std::string& options) {
+    const std::vector<std::string> paths{"--trades", trades_, "--output", get_path("output")};
+    std::vector<std::string> command =
+        PathFault{"block", "open", "trades.csv", "replay-worker"}.make_wrapper(get_path("blocked"));
+    std::ranges::move(make_rankscan_command("replay -n 3 " + options, paths), std::back_inserter(command));
+    Subprocess blocked_job(command);
+    EXPECT_TRUE(wait_until([&] { return exists(get_path("blocked")); }));
+    EXPECT_EQ(run_rankscan("replay -n 2", paths).exit_status, 0);
+    const DirectoryContent content = read_directory_content(get_path("output/events"));
+    remove(get_path("blocked"));
+    const ProcessResult result = blocked_job.wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    return read_directory_content(get_path("output/events")) == content;
+  }
+};
+
+TEST_F(ConcurrentReplay, ItKeepsTheEventsOfTheOtherJob) { EXPECT_TRUE(keeps_other_events("")); }
+
+using KnownIssueConcurrentReplay = ConcurrentReplay;
+
+// A host that joins later may bring the events of an earlier job, so such a job replaces any.
+TEST_F(KnownIssueConcurrentReplay, AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob) {
+  const bool keeps_events =
+      keeps_other_events(fmt::format("--nodes 1 --node-rank 0 --rendezvous {} --key-file {} --state-directory {}",
+                                     make_rendezvous(), key_file_, get_path("state").string()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_events), "keeps_events");
 }
 
 using KnownIssueKeptFiles = KeptFiles;

@@ -22,25 +22,6 @@ TEST_F(KnownIssueReplayJob, EventsThatAreLostWithAllTheirHostsAreConvertedAgain)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "host has an intact copy of partition");
 }
 
-TEST_F(HostDirectories, ASpareWithoutTheTradeFileGetsLongBooksFromTheJob) {
-  std::string trades = "symbol,side,quantity,price\n";
-  for (std::uint32_t book = 1; book <= 8000; ++book) {
-    trades += fmt::format("S{},buy,{},1\n", book, book * 2'654'435'761U % 999'983 + 1);
-  }
-  write_file({0}, "trades.csv", trades);
-  block_closing_file(0);
-  const std::string words = "replay -n 1 --trades trades.csv --closing closing.csv";
-  start_job({0}, words);
-  start_command(1, words + make_job_options(1, std::nullopt));
-  ASSERT_TRUE(wait_for_message(1, "waits as a spare"));
-  const std::string books = Subprocess({"cat", get_path(0, "closing.csv")}).wait().standard_output;
-  EXPECT_THAT(books, HasSubstr("S8000,"));
-  ASSERT_EQ(wait_for_host(0).exit_status, 0);
-  const ProcessResult result = wait_for_host(1);
-  EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_TRUE(read_file(get_path(1, "closing.csv")) == books);
-}
-
 // No host remains that could tell it the outcome, so it waits for all of --recover-timeout.
 TEST_F(KnownIssueReplayJob, AHostThatStartsAfterTheEndLearnsThatTheJobHasSucceeded) {
   const std::string words = "replay -n 3 --generate 100 --start-timeout 500ms --closing ../closing.csv";
