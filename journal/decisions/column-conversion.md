@@ -87,3 +87,20 @@ With 50,000 books, each book costs microseconds in each block, and 3 million row
 A seeded test writes feeds with random columns, spellings, quoting and faults, and compares the rows, the state and the error with those
 of single rows. 10,000 feeds agreed. Of 18 faults that were put into the column converter, the first generator missed six, because its
 files showed each convention in their first rows or never had the odd value. With late conventions and six directed rows, it finds all.
+
+## A later search for time in the parse
+A profile of 24 million rows in zstd files had 30% of the whole replay in zstd, and another 5% in its calls of `memmove`. No function of the
+parser had more than 4.4%. I guessed that most of those calls copy the window out; a sample of their callers showed that 0.8% do, and
+that 4.4% are inside the decoding of sequences. A longer ring buffer should make matches across its end rarer, so I timed the interface
+without buffers on one file, nine times alternately:
+
+| Decoder | Best, ns a row | Mean |
+|---|---|---|
+| `ZSTD_decompressStream`, as the parser uses it | 90.5 | 93.9 |
+| A ring of 2.25 MiB | 90.0 | 92.4 |
+| 8 MiB | 86.1 | 92.4 |
+| 8 MiB of huge pages | 85.3 | 89.3 |
+| 32 MiB | 97.9 | 109.4 |
+
+The best gains 5 ns of about 200, with an unstable interface, so nothing was changed. Two slow paths of other files were removed: a second
+spelling of a directory's value sent every row to the row converter, and the name of an original time's column was parsed for each amendment.

@@ -75,7 +75,7 @@ Later entries replace parts of this one: [ranges of keys](key-ranges.md), and [t
 | `summarize`, `check order` | Summarise each book in each block, and combine the summaries in order. On several hosts, the latter also compares the copies that were not parsed, whose hashing begins after `parse` |
 | `pack` | Sends the final events to the hosts of their shards |
 
-Some inputs need further stages: `follow corrections` and `amend` for corrections with keys of their own; `send files` and
+Some inputs need further stages: `follow corrections`, `fetch corrections` and `amend` for corrections with keys of their own; `send files` and
 `compare files` for rows without keys; `sample times`, `send events` and `merge` for `--merge-by time`. A compressed file is parsed by one host, and so
 are two consecutive files without keys compared, so deliver a large night in many files.
 
