@@ -33,6 +33,9 @@ struct LeaderGroup::Request {
   static auto get_fields(auto& self) {
     return std::tie(self.kind, self.host_index, self.index, self.sequence, self.body);
   }
+  [[nodiscard]] std::size_t get_receiver_index() const {
+    return kind == Kind::kCall ? 0 : (host_index - 1) / (kind == Kind::kFetch ? kFanOut : kFanIn);
+  }
 };
 
 LeaderGroup::LeaderGroup(std::shared_ptr<const HostLayout> layout, std::shared_ptr<CopyClient> client,
@@ -60,7 +63,8 @@ void LeaderGroup::sleep_for(std::chrono::nanoseconds duration) {
   throw_if_cancelled();
 }
 
-std::vector<std::byte> LeaderGroup::send_request(std::size_t host_index, const Request& request) {
+std::vector<std::byte> LeaderGroup::send_request(const Request& request) {
+  const std::size_t host_index = request.get_receiver_index();
   std::vector<std::byte> reply;
   if (host_index == layout_->own_index) {
     reply = answer_request(request);
@@ -92,7 +96,7 @@ void LeaderGroup::fetch_messages() try {
   enter_host_thread(layout_->own_host.resources);
   Request request{Request::Kind::kFetch, layout_->own_index};
   for (bool is_finished = false; !is_finished;) {
-    auto messages = decode_message<std::vector<Message>>(send_request(get_parent_index(), request));
+    auto messages = decode_message<std::vector<Message>>(send_request(request));
     request.index += messages.size();
     is_finished = !messages.empty() && messages.back().is_last;
     const std::scoped_lock lock(mutex_);
@@ -164,9 +168,14 @@ std::optional<std::vector<std::byte>> LeaderGroup::try_receive_message() {
   return next_index_ < get_end_index() ? std::optional(take_message()) : std::nullopt;
 }
 
+bool LeaderGroup::has_all_child_values() const {
+  return child_values_.size() == kFanIn ||
+         layout_->own_index * kFanIn + 1 + child_values_.size() >= layout_->leaders.size();
+}
+
 std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own,
                                                               const std::function<void()>& on_wait) {
-  std::unique_lock lock = wait_until([this] { return child_values_.size() == child_indices_.size(); }, on_wait);
+  std::unique_lock lock = wait_until([this] { return has_all_child_values(); }, on_wait);
   const std::map<std::size_t, std::vector<std::byte>> child_values = std::exchange(child_values_, {});
   const std::uint64_t gather_index = gather_count_++;
   lock.unlock();
@@ -179,8 +188,7 @@ std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::b
     for (HostValue& value : values) ordered_values.at(value.host_index) = std::move(value.bytes);
     post_message(encode_fields(ordered_values), true);
   } else {
-    send_request(get_parent_index(),
-                 {Request::Kind::kGather, layout_->own_index, gather_index, 0, encode_fields(values)});
+    send_request({Request::Kind::kGather, layout_->own_index, gather_index, 0, encode_fields(values)});
   }
   return decode_message<std::vector<std::vector<std::byte>>>(receive_message(on_wait));
 }
@@ -194,13 +202,13 @@ void LeaderGroup::begin_service(Service service) {
 
 std::optional<std::vector<std::byte>> LeaderGroup::call_service(std::vector<std::byte> request) {
   return decode_message<ServiceReply>(
-      send_request(0, {Request::Kind::kCall, layout_->own_index, service_count_, ++call_count_, std::move(request)}));
+      send_request({Request::Kind::kCall, layout_->own_index, service_count_, ++call_count_, std::move(request)}));
 }
 
 std::vector<std::byte> LeaderGroup::handle_request(Bytes bytes) {
   const std::optional<Request> request = decode_fields<Request>(bytes);
   if (!request || request->host_index == 0 || request->host_index >= layout_->leaders.size() ||
-      (request->kind == Request::Kind::kCall ? 0 : (request->host_index - 1) / kFanOut) != layout_->own_index) {
+      request->get_receiver_index() != layout_->own_index) {
     throw transport::RequestRefusal("the request of a stage is invalid");
   }
   return answer_request(*request);
@@ -236,7 +244,7 @@ std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
 std::vector<std::byte> LeaderGroup::answer_gather(const Request& request) {
   const std::scoped_lock lock(mutex_);
   if (request.index == gather_count_) child_values_.try_emplace(request.host_index, request.body);
-  if (child_values_.size() == child_indices_.size()) changed_.notify_all();
+  if (has_all_child_values()) changed_.notify_all();
   return encode_fields(true);
 }
 

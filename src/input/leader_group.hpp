@@ -1,7 +1,7 @@
 // The communication among the hosts' leaders during one run, over TCP. The leader of host 0 is the coordinator: it
-// answers requests, and orders the messages that all leaders receive. Those travel down a tree, and the values of a
-// gather travel up, so that neither costs a host more than kFanOut requests. The group detects no failure. The ranks'
-// rounds do that, and then cancel it.
+// answers requests, and orders the messages that all leaders receive. Those travel down a tree, so that no host sends
+// a message more than kFanOut times, and the values of a gather travel up another. The group detects no failure. The
+// ranks' rounds do that, and then cancel it.
 #pragma once
 
 #include <chrono>
@@ -43,6 +43,8 @@ class LeaderGroup {
   using Service = std::function<std::vector<std::byte>(std::size_t host_index, Bytes request)>;
 
   static constexpr std::size_t kFanOut = 8;
+  // A value is short and is sent once, while each further level waits for the latest of its hosts.
+  static constexpr std::size_t kFanIn = 64;
 
   // `run_id` is equal on all leaders, and differs from that of any other run.
   LeaderGroup(std::shared_ptr<const HostLayout> layout, std::shared_ptr<CopyClient> client, std::uint64_t run_id);
@@ -125,10 +127,10 @@ class LeaderGroup {
 
   std::vector<std::vector<std::byte>> gather_bytes(std::vector<std::byte> own,
                                                    const std::function<void()>& on_wait = {});
-  std::vector<std::byte> send_request(std::size_t host_index, const Request& request);
+  std::vector<std::byte> send_request(const Request& request);
   // Waits until `is_ready` or the fetcher has failed, and calls `on_wait` periodically. Returns the lock of the mutex.
   std::unique_lock<std::mutex> wait_until(const std::function<bool()>& is_ready, const std::function<void()>& on_wait);
-  [[nodiscard]] std::size_t get_parent_index() const noexcept { return (layout_->own_index - 1) / kFanOut; }
+  [[nodiscard]] bool has_all_child_values() const;  // It needs the mutex.
   void fetch_messages();
   std::vector<std::byte> answer_request(const Request& request);
   std::vector<std::byte> answer_fetch(const Request& request);

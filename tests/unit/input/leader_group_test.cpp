@@ -8,6 +8,7 @@
 #include <future>
 #include <numeric>
 
+#include "system/process_info.hpp"
 #include "transport/address.hpp"
 #include "transport/keys.hpp"
 #include "transport/request_server.hpp"
@@ -22,15 +23,15 @@ constexpr int kRequestsPerLostReply = 7;
 
 class LeaderGroupTest : public testing::Test {
  protected:
-  LeaderGroupTest() {
+  explicit LeaderGroupTest(std::size_t host_count = kHostCount) {
     HostLayout layout;
     std::vector<FileDescriptor> listeners;
-    for (std::size_t host = 0; host < kHostCount; ++host) {
+    for (std::size_t host = 0; host < host_count; ++host) {
       listeners.push_back(transport::listen_for_streams(transport::get_loopback_address()));
       layout.leaders.push_back(
           {.server = {transport::get_bound_address(listeners.back().get()), transport::generate_key()}});
     }
-    for (layout.own_index = 0; layout.own_index < kHostCount; ++layout.own_index) {
+    for (layout.own_index = 0; layout.own_index < host_count; ++layout.own_index) {
       LeaderGroup& group =
           groups_.emplace_back(std::make_shared<HostLayout>(layout), std::make_shared<CopyClient>(), 1);
       servers_.emplace_back(
@@ -50,8 +51,9 @@ class LeaderGroupTest : public testing::Test {
 
   void run_on_all_hosts(const std::function<void(std::size_t host, LeaderGroup& group)>& function) {
     std::vector<std::jthread> threads;
-    threads.reserve(kHostCount);
-    for (std::size_t host = 0; host < kHostCount; ++host) threads.emplace_back(function, host, std::ref(groups_[host]));
+    threads.reserve(groups_.size());
+    for (std::size_t host = 0; host < groups_.size(); ++host)
+      threads.emplace_back(function, host, std::ref(groups_[host]));
   }
 
   std::atomic<int> request_count_ = 0;
@@ -71,13 +73,21 @@ TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) {
   });
 }
 
-// Each child sends its values, and fetches the result. Some requests are repeated.
-TEST_F(LeaderGroupTest, AGatherCostsTheCoordinatorFewerRequestsThanThereAreHosts) {
-  constexpr std::size_t kGatherCount = 20;
+class LargeLeaderGroupTest : public LeaderGroupTest {
+ protected:
+  static constexpr std::size_t kLargeHostCount = 3 * LeaderGroup::kFanIn;
+
+  static void SetUpTestSuite() { raise_descriptor_limit(16 * kLargeHostCount, "the test's servers"); }
+  LargeLeaderGroupTest() : LeaderGroupTest(kLargeHostCount) {}
+};
+
+// The coordinator's children send their values, or fetch the result. Some requests are repeated.
+TEST_F(LargeLeaderGroupTest, AGatherCostsTheCoordinatorFewerRequestsThanThereAreHosts) {
+  constexpr std::size_t kGatherCount = 10;
   run_on_all_hosts([](std::size_t host, LeaderGroup& group) {
-    for (std::size_t index = 0; index < kGatherCount; ++index) group.gather_values(host);
+    for (std::size_t index = 0; index < kGatherCount; ++index) EXPECT_EQ(group.gather_values(host).at(host), host);
   });
-  EXPECT_LT(coordinator_request_count_, kGatherCount * kHostCount * 2 / 3);
+  EXPECT_LT(coordinator_request_count_, kGatherCount * kLargeHostCount * 3 / 4);
 }
 
 TEST_F(LeaderGroupTest, AServiceGetsEachRequestOnceAndAllLeadersGetItsMessagesInOneOrder) {
