@@ -4,14 +4,12 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "storage/uncopied_output.hpp"
 
 namespace rankscan::storage {
 namespace {
 
 constexpr std::size_t kBlockCapacityBytes = std::size_t{512} << 10U;
-// A killed rank loses its current block, and the job repeats those steps. A block that is mostly padding waits longer.
-constexpr std::chrono::milliseconds kMaxBlockAge{200};
-constexpr std::chrono::milliseconds kMaxSmallBlockAge{800};
 constexpr std::size_t kSmallBlockBytes = kBlockAlignment / 2;
 constexpr std::size_t kMinBlockCapacityBytes = std::size_t{16} << 10U;
 // For each unit of the memory scale. A disk that stalls for a second or so then delays no step of a replay.

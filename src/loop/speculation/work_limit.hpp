@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "loop/step/work_budget.hpp"
+#include "storage/uncopied_output.hpp"
 
 namespace rankscan::loop {
 
@@ -27,14 +28,12 @@ class WorkLimit {
     if (batch_count_ < step_times_.size()) return kNoWindowLimit;
     // A stall of this lane lengthens single batches.
     const std::chrono::nanoseconds step_time = std::max(std::ranges::min(step_times_), std::chrono::nanoseconds(1));
-    const std::uint64_t limit = std::max<std::uint64_t>(kMaxWindowWork / step_time, min_window);
+    const std::uint64_t limit = std::max<std::uint64_t>(storage::kMaxWindowWork / step_time, min_window);
     return static_cast<std::uint32_t>(
         std::min<std::uint64_t>(3 * limit >= 2 * window ? std::max(limit, window) : limit, kNoWindowLimit));
   }
 
  private:
-  // A few times the longest common stall of a virtual machine.
-  static constexpr std::chrono::nanoseconds kMaxWindowWork = std::chrono::milliseconds(600);
   static constexpr std::chrono::nanoseconds kUnknown = std::chrono::nanoseconds::max();
 
   std::array<std::chrono::nanoseconds, 4> step_times_{kUnknown, kUnknown, kUnknown, kUnknown};

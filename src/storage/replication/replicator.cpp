@@ -8,13 +8,12 @@
 #include <thread>
 #include <utility>
 
+#include "storage/uncopied_output.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::storage {
 namespace {
 
-// The job repeats the steps whose output a lost host had not sent yet.
-constexpr std::chrono::milliseconds kSendInterval{100};
 // For one scan. A longer one has met a faulty disk or host, which the steps must not wait for.
 constexpr std::chrono::seconds kMaxSendPause{2};
 constexpr std::chrono::milliseconds kReadBackInterval{1000};
