@@ -76,7 +76,8 @@ CheckpointKind Checkpointer::write_final_checkpoint(const Checkpoint& checkpoint
 [[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint) {
   if (phase_ == Phase::kCheckingPlan) return get_phase_unit() | (is_plan_fulfilled_ ? 0 : kPausingRank);
   if (phase_ != Phase::kIdle) return is_own_work_complete() ? get_phase_unit() : 0;
-  const bool is_due = io_.group.get_rank() == 0 && may_request_checkpoint && Clock::now() - saved_time_ >= interval_;
+  const bool is_due =
+      io_.group.get_rank() == 0 && may_request_checkpoint && Clock::now() - completed_request_time_ >= interval_;
   return is_due ? kCheckpointRequest : 0;
 }
 
@@ -93,6 +94,7 @@ bool Checkpointer::is_own_work_complete() {
   if (phase_ == Phase::kIdle) {
     if ((total & kCheckpointRequest) == 0) return {};
     phase_ = Phase::kRequested;
+    request_time_ = Clock::now();
     return {.must_checkpoint = true};
   }
   if (extract_count(total, get_phase_unit()) != io_.group.get_rank_count()) return {};
@@ -114,7 +116,7 @@ bool Checkpointer::is_own_work_complete() {
   } else {
     RANKSCAN_ASSERT(phase_ == Phase::kWritingCheckpoint);
     phase_ = Phase::kIdle;
-    saved_time_ = Clock::now();
+    completed_request_time_ = request_time_;
     if (pending_kind_ == CheckpointKind::kSaved) return {.saved_step = pending_checkpoint_.step};
   }
   return {};

@@ -67,7 +67,10 @@ class Checkpointer {
   Replicator& replicator_;
   std::chrono::nanoseconds interval_;
   std::uint64_t step_count_;
-  std::chrono::steady_clock::time_point saved_time_ = std::chrono::steady_clock::now();
+  // Of the latest checkpoint, and of the latest that was completed. The interval includes the time that one takes, so
+  // a power loss repeats at most the steps of one interval and one checkpoint, or of two checkpoints.
+  std::chrono::steady_clock::time_point request_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point completed_request_time_ = request_time_;
   bool is_writer_ = false;
 
   Phase phase_ = Phase::kIdle;

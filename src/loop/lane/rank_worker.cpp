@@ -159,18 +159,17 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   PendingBatch& batch = get_batch(finished_count_++);
   // A follower needs no result, but the engine copies an unread one before a later batch reuses its memory.
   if (state_.rank_index > 0) batch.request.wait_provisional().status.throw_if_failed();
+  std::optional<Snapshot> snapshot = std::exchange(batch.snapshot, std::nullopt);
   if (signals.needs_step_decision) {
-    batch.snapshot.reset();  // Its steps are not verified, or a rank with a backlog lacks their digest and output.
+    snapshot.reset();  // Its steps are not verified, or a rank with a backlog lacks their digest and output.
   } else {
     set_verified_step_count(batch.checked_step_count);
   }
-  if (batch.snapshot && !batch.snapshot->carry.empty()) {
-    batch.snapshot->digest += signals.digest;
-    // A provisional total is exact, and shows that every rank has applied those steps. Only a checkpoint awaits the
-    // commit.
+  if (snapshot && !snapshot->carry.empty()) {
+    snapshot->digest += signals.digest;
+    // A provisional total is exact, and shows that every rank has applied those steps.
     const bool needs_carry = context_.store && context_.store->writes_checkpoints();
-    Snapshot& snapshot = *batch.snapshot;
-    context_.history.add_snapshot(needs_carry ? snapshot : std::exchange(snapshot, {.step = snapshot.step}));
+    context_.history.add_snapshot(needs_carry ? *snapshot : std::exchange(*snapshot, {.step = snapshot->step}));
   }
   if (!scanner_.is_fused()) {
     commit_batches(finished_count_);  // Its calls were blocking.
@@ -182,8 +181,11 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   const storage::SignalActions actions = context_.store->on_signals(signals.storage_signals);
   must_pause_ = must_pause_ || actions.must_pause;
   must_checkpoint_ = must_checkpoint_ || actions.must_checkpoint;
+  // The checkpoint is written only after later batches, which show that all ranks have finished this one.
+  if (snapshot && std::exchange(must_checkpoint_, false))
+    context_.store->start_checkpoint(make_checkpoint(*context_.store, *snapshot));
   context_.progress.saved_step_count = actions.saved_step.value_or(context_.progress.saved_step_count);
-  return actions.must_checkpoint;
+  return actions.must_checkpoint && must_checkpoint_;
 }
 
 [[gnu::hot]] void RankWorker::commit_batches(std::uint64_t end_index) {
@@ -191,13 +193,6 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
     PendingBatch& batch = get_batch(committed_count_);
     batch.request.wait().throw_if_failed();
     batch.request = {};  // The next batch reuses its call, which is now in the cache.
-    if (!batch.snapshot) {
-      continue;
-    }
-    if (std::exchange(must_checkpoint_, false)) {
-      context_.store->start_checkpoint(make_checkpoint(*context_.store, *batch.snapshot));
-    }
-    batch.snapshot.reset();
   }
 }
 
