@@ -25,3 +25,35 @@ up to about 1.7 GB, and restoring them needs more than 3 s on these cores. With 
 copy, fewer bytes, or a repair that recomputes one partition from stored states without a pass of all ranks. None of these was built.
 
 The export has the same limit: its files have one copy, and after each loss it first waits for the output's copies. In an earlier run an export of 5 s never had more than 43% of its files, during ten losses.
+
+## Restoring copies first
+The pause for lagging copies was off during a restoration, so the steps competed with it, and so did the read-back of the copies that had just arrived. The long job now finishes. These runs had three cores, which
+other work also used, at a load of 60 to 150. Without a fault the job took 51 s there. Each row is one run.
+
+| Version | Steps after 100 s, of 1,500,000 | Both copies of some output lost | End |
+|---|---|---|---|
+| d9b79fb7 | 886,000, with gaps | After 54 s | Ended after 100 s |
+| The steps wait for the restoration, and sends precede read-backs | 845,000 | After 234 s | Ended after 240 s, at 1,411,000 steps |
+| Also a cheaper path for short extents | 750,000, under more load | Never | 283 s and 94 replacements, with the right digest |
+
+The path for short extents saves about a tenth: a resume that restores 350 MB took 1.26 to 1.54 s of user time instead of 1.39 to 2.00 s.
+
+The last run made no net progress for 44 s, while a restoration took longer than the interval. Host 0 is never replaced, so it gradually gets a copy of everything, and then sends each lost host's share from
+its one core. That protects the output in this benchmark, and limits the speed.
+
+| When the steps wait | Verdict |
+|---|---|
+| After every loss | A single loss would stop a large job for its whole restoration, although a second loss costs only a recomputation. It also adds about 0.7 s to the night's failover, for the input alone |
+| Through the signals of the batches | The steps of a window would run first, and the senders would look slow to the eviction policy |
+| **Before the first step, if the failure has followed another within 60 s, or has interrupted a restoration** | Chosen. All ranks sleep alike. The wait covers data sets too, and ends at a stop, at a drain, or after 2 s without a transfer |
+
+Test: `Restoration.AfterASecondFailureTheCopiesOfInputAndOutputPrecedeTheNextStep`.
+
+## One bound on attempts without net progress
+The counts of timeouts start again whenever the hosts change or a rank dies, so churn never ended a job. The entry of every loop and stage now counts all attempts since the stored steps, or the finished tasks of a stage, last exceeded
+their earlier maximum. After 50 it fails the job on all ranks. Stages in `on_finish` count for their loop, so an export that advances is not ended.
+
+Under churn no process lives for 50 attempts, so the ranks agree on the greatest count in the exchange of their positions, which costs no call. A new process takes any value for a new maximum, and resets only its own count.
+The oldest process therefore decides. Agreeing on the maxima instead would need one for each stage.
+
+The bound of ten timeouts stays, because it names a more useful cause. About 14 attempts passed without progress in the run above, which then finished, so ten would be too few here. Tests: `NetProgress.*`.

@@ -11,6 +11,7 @@
 #include "input/host_layout.hpp"
 #include "input/work_meter.hpp"
 #include "storage/io/io_watchdog.hpp"
+#include "storage/restoration_progress.hpp"
 #include "transport/request_server.hpp"
 
 namespace rankscan::input {
@@ -41,6 +42,8 @@ class CopyClient {
   [[nodiscard]] std::shared_ptr<storage::IoWatchdog> create_read_watchdog(std::chrono::nanoseconds io_timeout);
   // Call it periodically. Returns the message of a read that has exceeded its timeout, or an empty string.
   [[nodiscard]] std::string find_timed_out_read() const;
+  // Of this process's CopyRestoration jobs.
+  [[nodiscard]] storage::RestorationProgress& get_restoration() noexcept { return restoration_; }
 
  private:
   friend class BlockedTransfer;
@@ -63,6 +66,7 @@ class CopyClient {
   std::map<protocol::Key, Nanoseconds> failure_times_;
   std::map<const void*, std::string> blocked_transfers_;
   std::vector<std::weak_ptr<storage::IoWatchdog>> read_watchdogs_;
+  storage::RestorationProgress restoration_;
 };
 
 // A transfer for which no host answers. The ranks' next round reports it, unless its description is empty.

@@ -47,14 +47,17 @@ struct LoopContext {
       progress.saved_step_count = std::min(progress.saved_step_count, missing.next_steps.begin);
   }
 
+  // Without the steps that the missing output is worth.
+  [[nodiscard]] std::uint64_t count_net_steps() const noexcept {
+    if (progress.missing_output_count == 0) return progress.step_count;
+    return progress.step_count -
+           std::min(progress.step_count,
+                    (progress.missing_output_count - 1) / partitions.get_map().partition_count + 1);
+  }
+
   void notify_progress() {
     if (update_repair) update_repair();
-    std::uint64_t step_count = progress.step_count;
-    if (progress.missing_output_count > 0) {
-      step_count -=
-          std::min(step_count, (progress.missing_output_count - 1) / partitions.get_map().partition_count + 1);
-    }
-    communicator.report_progress(step_count, options.step_count);
+    communicator.report_progress(count_net_steps(), options.step_count);
     if (options.on_progress) invoke_callback(options.on_progress, progress);
   }
 

@@ -34,6 +34,10 @@ namespace rankscan {
 namespace loop {
 namespace {
 
+// For LoopEntry::enter_loop().
+constexpr std::uint64_t kNeedsLockstep = 1;
+constexpr std::uint64_t kRestoresCopiesFirst = 2;
+
 BlockOperator make_block_operator(const OperatorView& operation, std::size_t carry_bytes, StepProgram& program,
                                   const StepLoopOptions& options, int rank_count) {
   const PartitionMap map = make_partition_map(options, rank_count);
@@ -88,6 +92,7 @@ class LoopRunner {
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
     output_.report_disk_failure();
+    output_.record_failure();
     if (failure.code() != StatusCode::kTimeout) entry_.set_delivered(false);
     recovery_policy_.record_hosts(detail::get_loop_state(context_.communicator).host_set_id);
     return !entry_.must_rewind() && recovery_policy_.should_recover(failure, context_.progress.step_count);
@@ -111,7 +116,6 @@ class LoopRunner {
   }
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   Status explain_verification_error(const VerificationError& error);
-  void agree_on_lockstep();
   JobRequest agree_on_halt_request();
   void deliver_result(bool is_stopped);
 
@@ -137,7 +141,12 @@ void LoopRunner::run_attempt() {
     if (context_.halt_request != JobRequest::kStop) {
       context_.halt_request = request;
     }
-    if (!entry_.enter_loop()) return;
+    if (!entry_.enter_loop((needs_lockstep_ ? kNeedsLockstep : 0) |
+                           (output_.are_failures_recurring() ? kRestoresCopiesFirst : 0))) {
+      return;
+    }
+    needs_lockstep_ = (entry_.get_attempt_flags() & kNeedsLockstep) != 0;
+    if (needs_lockstep_) window_ = 1;
     // Repeating an on_finish that has outlasted the timeout would time out again.
     if (entry_.is_delivered()) {
       communicator.barrier().throw_if_failed();
@@ -173,13 +182,14 @@ bool LoopRunner::run_and_save_steps() {
   // A request of the job ends the wait for unreachable input, and no step can run then.
   const JobRequest request = options.input ? input::synchronize_data_sets(context_.communicator) : JobRequest::kNone;
   context_.halt_request = std::max(context_.halt_request, request);
-  if (context_.communicator.get_recovery_count() > 0) agree_on_lockstep();
   const bool creates_store = !options.output.directory.empty() && !context_.store;
   Snapshot start = restore_state(output_.open(creates_store ? hash_carry(entry_.get_initial_carry()) : 0));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
+  get_result_log(context_.communicator).get_progress().record_steps(context_.count_net_steps());
   announce_start(start.step);
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
+  if ((entry_.get_attempt_flags() & kRestoresCopiesFirst) != 0) output_.wait_for_restoration();
   const std::uint64_t end_step = request == JobRequest::kNone ? options.step_count : start.step;
   result_ = run_steps(std::move(start), end_step);
   if (result_.step == options.step_count) entry_.record_last_step();
@@ -193,13 +203,6 @@ bool LoopRunner::run_and_save_steps() {
       request == JobRequest::kNone && result_.step == options.step_count && output_.commit(result_, repeat_steps);
   if (!is_complete) output_.save(result_);
   return is_complete;
-}
-
-void LoopRunner::agree_on_lockstep() {
-  std::array flags{needs_lockstep_ ? 1 : 0};
-  context_.communicator.all_reduce(flags, flags, make_max_operator<int>()).throw_if_failed();
-  needs_lockstep_ = flags[0] != 0;
-  if (needs_lockstep_) window_ = 1;
 }
 
 JobRequest LoopRunner::agree_on_halt_request() {

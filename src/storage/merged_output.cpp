@@ -123,13 +123,14 @@ void MergedOutput::open_parts() {
   const bool selects_partitions = std::ranges::count(ranges_, 0U, &OutputRange::partition_count) == 0;
   std::set<std::uint32_t> partitions;
   for (const OutputRange& range : ranges_) partitions.insert(range.partitions.begin(), range.partitions.end());
+  const auto is_any_selected = [&](PartitionGroup group) {
+    return !selects_partitions ||
+           partitions.lower_bound(group.first_partition) != partitions.lower_bound(group.end_partition);
+  };
   visit_readable_directories(directories_, [&](const Directory& directory) {
     for (std::string& name : directory.list_files()) {
       const std::optional<PartName> part = parse_part_name(name);
-      if (part &&
-          (!selects_partitions || part->kind == PartKind::kRecomputed || partitions.contains(part->partition))) {
-        files_.emplace_back(std::move(name), &directory);
-      }
+      if (part && is_any_selected(part->get_partitions())) files_.emplace_back(std::move(name), &directory);
     }
   });
   std::ranges::sort(files_);
@@ -140,9 +141,8 @@ void MergedOutput::open_parts() {
   const std::size_t max_open_file_count = reads_to_end ? get_max_open_file_count() : 0;
   for (std::size_t index = 0; index < files_.size(); ++index) {
     const auto add_file = [&] {
-      if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
-        return add_segments(index);
-      }
+      if (parse_part_name(files_[index].first).value_or(PartName()).get_partitions().get_length() > 1)
+        return add_segments(index, is_any_selected);
       PartCursor cursor(make_reader(index, index < max_open_file_count));
       // Such a range is a part of the output that one thread reads once, such as a file of an export.
       if (selects_partitions && ranges_.size() == 1) cursor.end_step = ranges_.front().end_step;
@@ -166,11 +166,13 @@ PartReader MergedOutput::make_reader(std::size_t file_index, bool keeps_file_ope
   return {*files_[file_index].second, files_[file_index].first, buffer_bytes_, keeps_file_open};
 }
 
-void MergedOutput::add_segments(std::size_t file_index) {
+void MergedOutput::add_segments(std::size_t file_index, const std::function<bool(PartitionGroup)>& is_selected) {
   PartReader reader = make_reader(file_index, true);
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     const BlockHeader& header = block->header;
-    if (header.step_count == 0 || !block->belongs_to(manifest_)) continue;
+    if (header.step_count == 0 || !block->belongs_to(manifest_) ||
+        !is_selected({header.partition, header.partition + 1}))
+      continue;
     std::vector<Segment>& segments = layouts_[header.partition_count][header.partition].later_segments;
     if (segments.empty() || segments.back().file_index != file_index ||
         segments.back().end_offset != block->file_offset || segments.back().steps.end > header.first_step) {
@@ -192,6 +194,7 @@ FoundExtent MergedOutput::find_current_extent(PartitionFiles& parts, bool must_b
                   cursors.end());
     PartReader reader = make_reader(segments.back().file_index, false);
     reader.select_blocks(segments.back().begin_offset, segments.back().end_offset);
+    reader.limit_read_ahead(segments.back().end_offset);
     cursors.emplace_back(std::move(reader));
   }
   return find_extent(cursors, manifest_, step_, must_be_intact);

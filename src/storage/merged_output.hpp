@@ -52,7 +52,7 @@ class MergedOutput {
   std::optional<OutputExtent> read_extent();
 
  private:
-  // Adjacent blocks of one partition in a file of recomputed output, with ascending steps.
+  // Adjacent blocks of one partition in a file of several partitions, with ascending steps.
   struct Segment {
     std::size_t file_index = 0;
     std::uint64_t begin_offset = 0;
@@ -69,7 +69,7 @@ class MergedOutput {
   using Layout = std::map<std::uint32_t, PartitionFiles>;
 
   void open_parts();
-  void add_segments(std::size_t file_index);
+  void add_segments(std::size_t file_index, const std::function<bool(PartitionGroup)>& is_selected);
   [[nodiscard]] PartReader make_reader(std::size_t file_index, bool keeps_file_open) const;
   // Finds the partition's extent of the current step.
   FoundExtent find_current_extent(PartitionFiles& parts, bool must_be_intact);

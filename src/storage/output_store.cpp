@@ -46,6 +46,10 @@ std::uint32_t get_copy_count(const OutputOptions& options) {
   return static_cast<std::uint32_t>(options.copy_count);
 }
 
+bool combines_partitions(const PartitionMap& map) {
+  return map.get_max_range_length() > PartWriter::kMaxOpenPartitionCount;
+}
+
 std::optional<StorageHost> identify_disk(Communicator& communicator, const MountKey& mount) {
   const detail::LoopState& state = detail::get_loop_state(communicator);
   std::optional<std::uint64_t> disk_id = StorageHost::kNoDisk;
@@ -102,10 +106,11 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
       io_{*environment_.group, io_thread_, environment_.max_blocking_time, environment_.is_job_stopping},
       validator_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch,
                  options.make_metadata),
-      replicator_(io_,
-                  {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
-                   environment_.scan_thread_count, environment_.input, environment_.max_send_time},
-                  get_copy_count(options)),
+      replicator_(
+          io_,
+          {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
+           environment_.scan_thread_count, environment_.input, environment_.max_send_time, combines_partitions(map_)},
+          get_copy_count(options)),
       checkpointer_(io_, files_, replicator_, options.checkpoint_interval, step_count) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
   manifest_.metadata = std::string();
@@ -133,7 +138,8 @@ StepRange OutputStore::open() {
   checkpointer_.begin_epoch(opened.layout.is_first_rank_of_directory(rank));
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const detail::HostDescription host = environment_.describe_host();
-  const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run};
+  const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run,
+                                      combines_partitions(map_)};
   const IoThread::Ticket ticket =
       io_thread_.submit_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
         files->open_files(run, settings, is_writer);

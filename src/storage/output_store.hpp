@@ -22,6 +22,7 @@
 #include "storage/catalog/directory_validator.hpp"
 #include "storage/checkpointer.hpp"
 #include "storage/output_queue.hpp"
+#include "storage/uncopied_output.hpp"
 #include "system/mount_table.hpp"
 
 namespace rankscan::storage {
@@ -45,7 +46,7 @@ struct StoreEnvironment {
   InputAccess input{};
   // The steps pause while a scan of new output takes longer. Each scan would otherwise leave more to the next one, and
   // the loss of a host repeats all steps that it has not sent.
-  std::chrono::nanoseconds max_send_time = std::chrono::seconds(1);
+  std::chrono::nanoseconds max_send_time = kMaxUncopiedAge;
   // Returns nullopt if it has no answer after about max_blocking_time. The mount is empty unless it is local.
   std::function<std::optional<StorageHost>(const MountKey&)> identify_disk = [](const MountKey&) {
     return StorageHost();
@@ -94,13 +95,18 @@ class OutputStore {
   // This rank's term of a sum over all ranks. Any number of sums may be in flight, if they arrive in order.
   [[nodiscard]] std::uint64_t get_signals();
   SignalActions on_signals(std::uint64_t total);
-  // All steps before checkpoint.step are ended and committed. Its state is read only if writes_checkpoints().
+  // All steps before checkpoint.step are ended and verified on all ranks. Its state is read only if
+  // writes_checkpoints().
   void start_checkpoint(Checkpoint checkpoint);
   // True on the lowest rank of each directory.
   [[nodiscard]] bool writes_checkpoints() const noexcept { return checkpointer_.is_writer(); }
   // Collective: runs the pause that on_signals() has asked for, or else waits until no rank's disk is behind or
   // the job is stopping.
   void wait_for_disks();
+  // Keeps the transfers going, as get_signals() does. Throws the failure of a file operation.
+  void poll_copies() { replicator_.poll(); }
+  // True while this rank sends the copies that were lacking at the latest plan, and that advances.
+  [[nodiscard]] bool is_restoring() const noexcept { return replicator_.is_restoring(); }
   // True if a file operation has failed in a directory that is not known to be shared. The store is then unusable, but
   // the job can continue without this host.
   [[nodiscard]] bool has_local_disk_failed() const {

@@ -6,6 +6,7 @@
 #include <array>
 #include <stdexcept>
 #include <thread>
+#include <utility>
 
 #include "base/duration.hpp"
 #include "context/loop_state.hpp"
@@ -20,6 +21,10 @@
 namespace rankscan::loop {
 namespace {
 
+constexpr std::chrono::seconds kRecurrenceInterval{60};
+// Each call takes processor time from the restoration.
+constexpr std::chrono::milliseconds kPollIntervalIncrement{10};
+
 storage::InputAccess make_input_access(const DataSet& input) {
   return {.list_hosts = [input] { return input::list_input_hosts(*input.get_state()); },
           .make_cell_reader = [input] { return input::make_local_cell_reader(*input.get_state()); }};
@@ -30,7 +35,8 @@ storage::InputAccess make_input_access(const DataSet& input) {
 std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   const StepLoopOptions& options = context_.options;
   if (!options.input) input::locate_sets_after_recovery(context_.communicator);
-  if (options.output.directory.empty()) return options.step_count;
+  is_open_ = options.output.directory.empty();
+  if (is_open_) return options.step_count;
   if (!context_.store) {
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator,
@@ -43,7 +49,35 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   machine_signal_.reset();
   if (context_.store->needs_machines())
     machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kNeedsIdleHosts);
+  is_open_ = true;
   return max_step;
+}
+
+void LoopOutput::record_failure() {
+  if (!std::exchange(is_open_, false)) return;
+  const Clock::time_point now = Clock::now();
+  are_failures_recurring_ = is_restoring() || (failure_time_ && now - *failure_time_ < kRecurrenceInterval);
+  failure_time_ = now;
+}
+
+bool LoopOutput::is_restoring() const {
+  return (context_.store && context_.store->is_restoring()) ||
+         input::get_host_network(context_.communicator)->get_client()->get_restoration().is_advancing();
+}
+
+// All ranks sleep alike, so that the hosts with the most to restore are not taken for slow ones.
+void LoopOutput::wait_for_restoration() {
+  enum : std::uint8_t { kRestored, kRestoring, kHalting };
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(context_.communicator);
+  const std::chrono::nanoseconds max_interval = storage::get_max_blocking_time(context_.communicator.get_timeout());
+  std::chrono::nanoseconds interval{};
+  for (std::uint64_t state = kRestoring; state == kRestoring;) {
+    if (context_.store) context_.store->poll_copies();
+    interval = std::min(interval + kPollIntervalIncrement, max_interval);
+    std::this_thread::sleep_for(interval);
+    state = is_restoring() ? kRestoring : kRestored;
+    state = group->reduce_max(context_.poll_halt_request() ? std::uint64_t{kHalting} : state);
+  }
 }
 
 Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step) {

@@ -2,6 +2,7 @@
 // sets.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 
@@ -9,7 +10,7 @@
 
 namespace rankscan::loop {
 
-// It owns context.store. All methods but report_disk_failure() are collective.
+// It owns context.store. All methods before report_disk_failure() are collective.
 class LoopOutput {
  public:
   // Runs `steps` again on all ranks, from the nearest earlier state. Returns false if the loop halts first.
@@ -22,6 +23,8 @@ class LoopOutput {
   std::uint64_t open(std::uint64_t initial_checksum);
   // Returns the latest stored state up to max_step if it is later than `snapshot`, and otherwise `snapshot`.
   Snapshot load_later_state(Snapshot snapshot, std::uint64_t max_step);
+  // Returns once no host's restoration of lost copies of the output or of a data set advances, or the loop must halt.
+  void wait_for_restoration();
   // After the last step: recomputes the output that has no copy, and commits the run. Returns false if the loop halts
   // first.
   bool commit(const Snapshot& result, const RepeatSteps& repeat_steps);
@@ -34,8 +37,16 @@ class LoopOutput {
   // Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
   // report: a rank that has outlived that recovery cannot move, and fails the job with the disk's error.
   bool report_disk_failure();
+  // For each failed attempt.
+  void record_failure();
+  // True if the latest failure has interrupted a restoration, or has soon followed another. After a single failure the
+  // steps run beside the restoration. Recurring ones would then take both copies.
+  [[nodiscard]] bool are_failures_recurring() const noexcept { return are_failures_recurring_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  [[nodiscard]] bool is_restoring() const;
   void save_checkpoint(const Snapshot& state);
   [[nodiscard]] int count_required_machines() const;
   bool agree_on_repeated_drain();
@@ -48,6 +59,9 @@ class LoopOutput {
   std::uint64_t output_id_ = 0;  // See report_copy_sets.
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::optional<ScopedLoopSignal> machine_signal_;
+  bool is_open_ = false;  // The failures that precede an attempt's open() count as one.
+  std::optional<Clock::time_point> failure_time_;
+  bool are_failures_recurring_ = false;
 };
 
 }  // namespace rankscan::loop

@@ -17,6 +17,8 @@ namespace {
 
 // Keeps each call of a transfer far below the timeout.
 constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
+// Far more than a burst of faults causes. Timeouts on the same hosts have the lower bound of AttemptCounter.
+constexpr std::uint64_t kMaxStalledAttemptCount = 50;
 
 // Lets the ranks that have lost contact in the final barrier of the latest loop return from it. A failed call needs no
 // handling, because the program's next call returns its failure.
@@ -82,6 +84,7 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
       initial_hash_(storage::compute_checksum(initial_carry)),
       recovery_count_(communicator.get_recovery_count()) {
   detail::LoopState& state = detail::get_loop_state(communicator);
+  log_.get_progress() = {};
   state.loop_key = state.allocate_call_key(fmt::format("loop {:016x}", configuration_.result_hash));
   if (log_.has_delivered(configuration_.result_hash)) repetition_path_ = state.position.hash_path();
   // A new process that omits the first of two equal loops makes the same call as one that does not.
@@ -93,7 +96,8 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
   }
 }
 
-bool LoopEntry::enter_loop() {
+bool LoopEntry::enter_loop(std::uint64_t attempt_flags) {
+  attempt_flags_ = attempt_flags;
   detail::LoopState& state = detail::get_loop_state(communicator_);
   const detail::ExchangeScope scope(state.position);
   while (true) {
@@ -140,7 +144,9 @@ bool LoopEntry::enter_loop() {
                       carries.least_rank, carries.greatest_rank));
     }
     check_identity();
+    check_progress(summary.stalled_attempt_count);
     share_initial_carry(summary);
+    attempt_flags_ = summary.attempt_flags;
     log_.record_entry();
     log_.set_finished_block_count(summary.finished_block_count);
     is_delivered_ = summary.has_undelivered_loop == 0;
@@ -161,6 +167,15 @@ void LoopEntry::check_identity() const {
       "one; give each loop its own output.identity, or use marks");
 }
 
+void LoopEntry::check_progress(std::uint64_t stalled_attempt_count) {
+  log_.get_progress().set_stalled_attempt_count(stalled_attempt_count);
+  if (stalled_attempt_count < kMaxStalledAttemptCount) return;
+  throw std::runtime_error(fmt::format(
+      "{} consecutive attempts have made no net progress, because faults occur faster than the job replaces "
+      "the lost work and copies; resume it on stable hosts, or with a shared directory",
+      stalled_attempt_count));
+}
+
 PositionSummary LoopEntry::offer_position() try {
   const int rank = communicator_.rank();
   LoopEntryOffer offer = describe_log(log_);
@@ -174,7 +189,9 @@ PositionSummary LoopEntry::offer_position() try {
                       .repetition_paths = make_value_range(repetition_path_, rank),
                       .initial_carries = make_value_range(configuration_.initial_checksum, rank),
                       .held_carries = make_value_range(initial_hash_, rank),
-                      .has_undelivered_loop = is_delivered_ ? 0U : 1U});
+                      .has_undelivered_loop = is_delivered_ ? 0U : 1U,
+                      .stalled_attempt_count = log_.get_progress().begin_attempt(communicator_.get_recovery_count()),
+                      .attempt_flags = attempt_flags_});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
   throw Error(append_to_message(error.status(),

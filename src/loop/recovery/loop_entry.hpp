@@ -26,9 +26,11 @@ class LoopEntry {
   LoopEntry(Communicator& communicator, LoopConfiguration configuration, std::span<const std::byte> initial_carry);
 
   // Returns false if the loop has already ended on other ranks. Otherwise it passes outcomes to the ranks that are in
-  // earlier loops, and returns once all ranks have reached this loop with the same configuration. Throws Error on all
-  // ranks.
-  [[nodiscard]] bool enter_loop();
+  // earlier loops, and returns once all ranks have reached this loop with the same configuration. Throws on all ranks,
+  // also after too many attempts without net progress.
+  [[nodiscard]] bool enter_loop(std::uint64_t attempt_flags = 0);
+  // The union of all ranks' arguments, once enter_loop() has returned true.
+  [[nodiscard]] std::uint64_t get_attempt_flags() const { return attempt_flags_; }
   void record_last_step() { has_run_all_steps_ = true; }
   // This rank has reached the loop's final barrier, and only timeouts have followed. enter_loop() clears it unless all
   // ranks have it.
@@ -45,6 +47,7 @@ class LoopEntry {
  private:
   PositionSummary offer_position();
   void check_identity() const;
+  void check_progress(std::uint64_t stalled_attempt_count);
   void share_initial_carry(const PositionSummary& summary);
 
   Communicator& communicator_;
@@ -57,6 +60,7 @@ class LoopEntry {
   std::optional<std::uint64_t> index_;        // In the log, once this rank has entered the loop or found its outcome.
   // Set if the loop equals an earlier one. Only the path to its call then tells a retry from the next loop.
   std::optional<std::uint64_t> repetition_path_;
+  std::uint64_t attempt_flags_ = 0;
   bool has_initial_carry_ = false;
   bool has_run_all_steps_ = false;
   bool is_delivered_ = false;

@@ -41,7 +41,9 @@ PositionSummary merge_summaries(const PositionSummary& lower, const PositionSumm
           std::max(lower.finished_block_count, upper.finished_block_count),
           std::max(lower.failed_loop_number, upper.failed_loop_number),
           lower.has_visible_loop_end | upper.has_visible_loop_end,
-          lower.has_undelivered_loop | upper.has_undelivered_loop};
+          lower.has_undelivered_loop | upper.has_undelivered_loop,
+          std::max(lower.stalled_attempt_count, upper.stalled_attempt_count),
+          lower.attempt_flags | upper.attempt_flags};
 }
 
 }  // namespace

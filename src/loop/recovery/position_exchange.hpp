@@ -70,7 +70,9 @@ struct PositionSummary {
   std::uint64_t failed_loop_number = 0;    // The latest loop, from 1, whose error has ended the attempt of a rank.
   // The program of a process that has since died may have learned that the latest loop of the others has finished.
   std::uint64_t has_visible_loop_end = 0;
-  std::uint64_t has_undelivered_loop = 0;  // A rank of `loops` lacks LoopEntry::is_delivered().
+  std::uint64_t has_undelivered_loop = 0;   // A rank of `loops` lacks LoopEntry::is_delivered().
+  std::uint64_t stalled_attempt_count = 0;  // The greatest; see ProgressRecord.
+  std::uint64_t attempt_flags = 0;          // The union; see LoopEntry::enter_loop().
 
   // All ranks must make another exchange, after those at the end of a loop or of a block have reacted to this one.
   [[nodiscard]] bool has_rank_at_end() const { return !loop_ends.is_empty() || !block_ends.is_empty(); }

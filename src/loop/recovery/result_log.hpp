@@ -11,6 +11,7 @@
 #include <tuple>
 #include <vector>
 
+#include "loop/recovery/progress_record.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
@@ -90,6 +91,9 @@ class ResultLog {
   // True if the program has no reason to repeat a loop with `key`, so that a further call is another loop.
   [[nodiscard]] bool has_completed(std::uint64_t key) const { return completed_keys_.contains(key); }
 
+  // Of the running loop or outermost stage, including the stages in its callbacks.
+  [[nodiscard]] ProgressRecord& get_progress() noexcept { return progress_; }
+
  private:
   void append_outcome(LoopOutcome outcome);
 
@@ -108,6 +112,7 @@ class ResultLog {
   std::set<std::uint64_t> late_join_keys_;
   std::set<std::uint64_t> delivered_keys_;
   std::set<std::uint64_t> completed_keys_;
+  ProgressRecord progress_;
 };
 
 [[nodiscard]] ResultLog& get_result_log(Communicator& communicator);

@@ -10,10 +10,10 @@ namespace {
 
 // A single block can exceed it.
 constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{2} << 20U;
-// In one turn a file gets this many of its oldest segments read.
-constexpr int kTurnSegmentCount = 4;
+// In one turn a file gets about this much of its oldest segments read.
+constexpr std::uint64_t kTurnBytes = 4 * kMaxSegmentBytes;
 // With a longer backlog its newest segment is read too. Otherwise the next loss would repeat all steps since then.
-constexpr int kMaxOrderedSegmentCount = 16;
+constexpr std::uint64_t kMaxOrderedBytes = 16 * kMaxSegmentBytes;
 
 Segment make_segment(const StoredBlock& block) {
   return {.partition_count = block.header.partition_count,
@@ -149,18 +149,22 @@ void FileCatalog::verify_tail(PartReader& reader, CatalogFile& file, std::uint64
 
 bool FileCatalog::read_segments(PartReader& reader, CatalogFile& file, const Scan& scan) const {
   const auto needs_read = [&](const Segment& segment) {
-    return !segment.is_verified || (scan.consumer != nullptr && scan.consumer->needs_segment(segment));
+    return (!segment.is_verified && !scan.reads_only_for_consumer) ||
+           (scan.consumer != nullptr && scan.consumer->needs_segment(segment));
   };
-  const auto backlog_count = std::ranges::count_if(file.segments, needs_read);
-  if (backlog_count == 0) return false;
+  std::uint64_t backlog_bytes = 0;
+  for (const Segment& segment : file.segments)
+    backlog_bytes += needs_read(segment) ? segment.end_offset - segment.begin_offset : 0;
+  if (backlog_bytes == 0) return false;
   const std::vector<Segment> segments = std::exchange(file.segments, {});
-  const Segment* const urgent_segment = backlog_count > kMaxOrderedSegmentCount ? &segments.back() : nullptr;
-  int read_count = 0;
+  const Segment* const urgent_segment = backlog_bytes > kMaxOrderedBytes ? &segments.back() : nullptr;
+  std::uint64_t read_bytes = 0;
   bool has_work = false;
   for (const Segment& segment : segments) {
     if (!needs_read(segment)) {
       append_segment(file.segments, segment, file.synced_bytes);
-    } else if ((read_count++ < kTurnSegmentCount || &segment == urgent_segment) && !scan.is_cancelled()) {
+    } else if ((read_bytes < kTurnBytes || &segment == urgent_segment) && !scan.is_cancelled()) {
+      read_bytes += segment.end_offset - segment.begin_offset;
       read_segment(reader, segment, scan.consumer, file);
     } else {
       file.segments.push_back(segment);
@@ -191,17 +195,16 @@ std::vector<CommittedRange> FileCatalog::list_ranges(bool is_only_durable) const
   std::vector<CommittedRange> ranges;
   for (const auto& [name, file] : files_) {
     const std::uint64_t file_id = hash_text(name);
+    std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> latest_indices;  // In `ranges`, by partition.
     for (const Segment& segment : file.segments) {
       if (is_only_durable && (!segment.is_verified || segment.end_offset > file.synced_bytes)) continue;
-      CommittedRange* const last = ranges.empty() ? nullptr : &ranges.back();
-      if (last != nullptr && last->file_id == file_id && last->partition_count == segment.partition_count &&
-          last->partition == segment.partition && last->end_step == segment.steps.begin) {
-        last->end_step = segment.steps.end;
-        last->checksum += segment.checksum;
-      } else {
-        ranges.push_back({0, segment.partition_count, segment.partition, segment.steps.begin, segment.steps.end,
-                          file_id, segment.checksum});
+      const auto [latest, is_new] = latest_indices.try_emplace({segment.partition_count, segment.partition});
+      if (is_new || ranges[latest->second].end_step != segment.steps.begin) {
+        latest->second = ranges.size();
+        ranges.push_back({0, segment.partition_count, segment.partition, segment.steps.begin, 0, file_id});
       }
+      ranges[latest->second].end_step = segment.steps.end;
+      ranges[latest->second].checksum += segment.checksum;
     }
   }
   return ranges;

@@ -54,6 +54,7 @@ class FileCatalog {
     std::uint64_t step = 0;  // Beyond kList, the scan returns once it has completed the blocks that begin before it.
     std::function<bool()> is_cancelled = [] { return false; };
     BlockConsumer* consumer = nullptr;
+    bool reads_only_for_consumer = false;  // The other segments stay unverified.
   };
 
   explicit FileCatalog(const Directory& directory) : directory_(directory) {}
@@ -64,7 +65,7 @@ class FileCatalog {
   // Lets the next scan read everything again.
   void clear() noexcept { files_.clear(); }
 
-  // Consecutive steps of one file are one range. directory_index is 0.
+  // Consecutive steps of one partition in one file are one range. directory_index is 0.
   [[nodiscard]] std::vector<CommittedRange> list_ranges(bool is_only_durable) const;
 
  private:

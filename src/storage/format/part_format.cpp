@@ -17,7 +17,7 @@ constexpr std::uint64_t kMaxDecimalGeneration = 99'999;
 constexpr std::ptrdiff_t kHexadecimalDigitCount = 16;
 
 // By PartKind.
-constexpr std::array<std::string_view, 3> kNamePrefixes{"part-", "replica-", "recomputed-"};
+constexpr std::array<std::string_view, 4> kNamePrefixes{"part-", "replica-", "recomputed-", "combined-"};
 
 }  // namespace
 
@@ -29,6 +29,12 @@ bool BlockHeader::is_valid(std::uint64_t file_offset) const noexcept {
   return magic == BlockHeader().magic && version == kFormatVersion &&
          checksum == compute_header_checksum(file_offset) && step_count <= kMaxBlockStepCount &&
          payload_bytes <= UINT64_MAX / 4;
+}
+
+PartitionGroup PartName::get_partitions() const noexcept {
+  if (kind == PartKind::kRecomputed) return {0, UINT32_MAX};
+  const std::uint32_t count = kind == PartKind::kCombined ? kCombinedPartitionCount : 1;
+  return {partition / count * count, partition / count * count + count};
 }
 
 std::uint64_t generate_part_generation() { return (generate_random_id() >> 2U) | (std::uint64_t{1} << 62U); }

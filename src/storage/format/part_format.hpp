@@ -1,5 +1,6 @@
-// A part file holds output of one partition, in blocks of ascending steps. One process creates it and appends to it,
-// and no other ever writes to it. docs/reference/stored-formats.md specifies the format.
+// A part file holds output of one partition, or of a few consecutive ones, in blocks of ascending steps for each. One
+// process creates it and appends to it, and no other ever writes to it. docs/reference/stored-formats.md specifies the
+// format.
 #pragma once
 
 #include <array>
@@ -10,6 +11,7 @@
 #include <string_view>
 
 #include "storage/format/manifest.hpp"
+#include "storage/format/partition_groups.hpp"
 
 namespace rankscan::storage {
 
@@ -70,16 +72,22 @@ static_assert(sizeof(BlockHeader) == 64);
 }
 
 // A file of kReplica has blocks that another machine has sent. Only earlier versions wrote kRecomputed, which is named
-// after the rank that wrote it, and holds blocks of any partitions and steps.
-enum class PartKind : std::uint32_t { kOutput, kReplica, kRecomputed };
+// after the rank that wrote it, and holds blocks of any partitions and steps. A file of kCombined has computed or
+// received blocks of those partitions whose quotient by kCombinedPartitionCount equals that of the one in its name.
+enum class PartKind : std::uint32_t { kOutput, kReplica, kRecomputed, kCombined };
+inline constexpr std::uint32_t kCombinedPartitionCount = 256;
 
-// part-PARTITION in generation 0, and part-PARTITION.GENERATION otherwise; the other kinds have "replica" and
-// "recomputed" in place of "part". Only the first attempt of a new run has generation 0. Every other file has a random
-// generation, so that its name differs from those on all disks. Earlier releases counted generations from 1.
+// part-PARTITION in generation 0, and part-PARTITION.GENERATION otherwise; the other kinds have "replica",
+// "recomputed" and "combined" in place of "part". Only the first attempt of a new run has generation 0. Every other
+// file has a random generation, so that its name differs from those on all disks. Earlier releases counted generations
+// from 1.
 struct PartName {
   std::uint32_t partition = 0;
   std::uint64_t generation = 0;
   PartKind kind = PartKind::kOutput;
+
+  // Those whose blocks the file can hold.
+  [[nodiscard]] PartitionGroup get_partitions() const noexcept;
 };
 
 // Returns a generation that no other call returns.

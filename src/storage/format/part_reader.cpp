@@ -52,8 +52,7 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
 
 PartReader::PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes, bool keeps_file_open)
     : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
-  if (const std::optional<PartName> part = parse_part_name(name_); part && part->kind != PartKind::kRecomputed)
-    partition_ = part->partition;
+  if (const std::optional<PartName> part = parse_part_name(name_)) partitions_ = part->get_partitions();
   try {
     file_ = directory.open_file(name_);  // On NFS, only an open replaces a cached size with the server's.
   } catch (const std::system_error&) {
@@ -93,7 +92,8 @@ std::optional<StoredBlock> PartReader::read_next_block() {
     BlockHeader& header = block.header;
     block.file_offset = next_block_offset_;
     if (read_file(block.file_offset, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header) &&
-        header.is_valid(block.file_offset) && header.partition == partition_.value_or(header.partition)) {
+        header.is_valid(block.file_offset) && header.partition >= partitions_.first_partition &&
+        header.partition < partitions_.end_partition) {
       next_block_offset_ += get_block_bytes(header.payload_bytes, header.step_count);
       return block;
     }
@@ -153,9 +153,18 @@ std::vector<Extent> PartReader::read_index(const StoredBlock& block) {
 
 std::vector<Extent> PartReader::read_intact_extents(const StoredBlock& block) {
   std::vector<Extent> extents = read_index(block);
-  if (!std::ranges::all_of(extents, [&](const Extent& extent) { return verify_extent(block, extent); }))
-    extents.clear();
+  const std::span<const std::byte> payload = find_payload(block);
+  const auto is_intact = [&](const Extent& extent) {
+    return payload.empty() ? verify_extent(block, extent)
+                           : compute_checksum(block.select_extent(payload, extent)) == extent.checksum;
+  };
+  if (!std::ranges::all_of(extents, is_intact)) extents.clear();
   return extents;
+}
+
+std::span<const std::byte> PartReader::find_payload(const StoredBlock& block) const {
+  if (!device_reader_ || block.header.version != kFormatVersion || block.get_end_offset() > file_bytes_) return {};
+  return device_reader_->find_bytes(block.file_offset + sizeof(BlockHeader), block.header.payload_bytes);
 }
 
 bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {

@@ -13,6 +13,13 @@
 
 namespace rankscan::storage {
 
+struct Extent {
+  std::uint64_t file_offset = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t checksum = 0;
+  std::uint64_t input_bytes = 0;  // See IndexEntry.
+};
+
 // A block whose header is intact. In format version 1 each step is a block.
 struct StoredBlock {
   BlockHeader header;
@@ -24,14 +31,12 @@ struct StoredBlock {
   }
   [[nodiscard]] std::uint64_t get_end_offset() const noexcept;
   [[nodiscard]] std::uint64_t compute_extent_checksum(std::span<const std::byte> extent) const noexcept;
+  // `payload` has the bytes of all extents.
+  [[nodiscard]] std::span<const std::byte> select_extent(std::span<const std::byte> payload,
+                                                         const Extent& extent) const noexcept {
+    return payload.subspan(extent.file_offset - file_offset - sizeof(header), extent.byte_count);
+  }
   [[nodiscard]] bool belongs_to(const Manifest& manifest) const noexcept;
-};
-
-struct Extent {
-  std::uint64_t file_offset = 0;
-  std::uint64_t byte_count = 0;
-  std::uint64_t checksum = 0;
-  std::uint64_t input_bytes = 0;  // See IndexEntry.
 };
 
 class PartReader {
@@ -66,6 +71,9 @@ class PartReader {
   // The same, but none unless all are intact.
   [[nodiscard]] std::vector<Extent> read_intact_extents(const StoredBlock& block);
   [[nodiscard]] bool verify_extent(const StoredBlock& block, Extent extent);
+  // Returns the bytes of all extents if the latest request to the device has included them, and otherwise nothing. They
+  // are valid until the next read. Short extents cost more in read_chunk() than in their checksums.
+  [[nodiscard]] std::span<const std::byte> find_payload(const StoredBlock& block) const;
   // Returns the next bytes of `extent` and removes them from it. They are valid until the next call of any method, and
   // empty only if the extent is empty or unreadable.
   [[nodiscard]] std::span<const std::byte> read_chunk(Extent& extent);
@@ -80,7 +88,7 @@ class PartReader {
 
   const Directory* directory_;
   std::string name_;
-  std::optional<std::uint32_t> partition_;  // Of all blocks, if the name determines it.
+  PartitionGroup partitions_{0, UINT32_MAX};  // Those that the name allows.
   std::size_t buffer_bytes_;
   bool keeps_file_open_;
   std::optional<FileStatus> status_;

@@ -10,11 +10,20 @@ namespace {
 
 constexpr unsigned kVarintDigitBits = 7;
 constexpr std::byte kContinuationBit{0x80};
+constexpr std::size_t kMaxVarintBytes = 10;
 
-void append_varint(std::uint64_t value, std::vector<std::byte>& message) {
+// Both return the end of what they have written.
+std::byte* write_varint(std::uint64_t value, std::byte* output) {
   for (; value >> kVarintDigitBits != 0; value >>= kVarintDigitBits)
-    message.push_back(static_cast<std::byte>(value) | kContinuationBit);
-  message.push_back(static_cast<std::byte>(value));
+    *output++ = static_cast<std::byte>(value) | kContinuationBit;
+  *output++ = static_cast<std::byte>(value);
+  return output;
+}
+
+std::byte* write_extent(PartReader& reader, Extent& extent, std::byte* output) {
+  for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent))
+    output = std::ranges::copy(chunk, output).out;
+  return output;
 }
 
 std::optional<std::uint64_t> take_varint(Bytes& message) {
@@ -54,22 +63,29 @@ void append_block_message(PartReader& reader, const StoredBlock& block, std::spa
                           std::uint64_t run_id, bool omits_input, std::vector<std::byte>& message) {
   BlockHeader header = block.header;
   const std::size_t header_offset = message.size();
-  message.resize(header_offset + sizeof header);
+  std::size_t max_bytes = sizeof header + extents.size() * 2 * kMaxVarintBytes;
+  for (const Extent& extent : extents) max_bytes += extent.byte_count - (omits_input ? extent.input_bytes : 0);
+  message.resize(header_offset + max_bytes);
+  std::byte* end = message.data() + header_offset + sizeof header;
+  const Bytes payload = reader.find_payload(block);
   for (Extent extent : extents) {
-    append_varint(extent.byte_count - extent.input_bytes, message);
-    append_varint(extent.input_bytes, message);
-    const std::size_t extent_offset = message.size();
+    std::byte* const begin =
+        write_varint(extent.input_bytes, write_varint(extent.byte_count - extent.input_bytes, end));
     if (omits_input) extent.byte_count -= extent.input_bytes;
-    for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent))
-      message.insert(message.end(), chunk.begin(), chunk.end());
+    if (!payload.empty()) {
+      end = std::ranges::copy(block.select_extent(payload, extent), begin).out;
+      continue;
+    }
+    end = write_extent(reader, extent, begin);
     if (extent.byte_count != 0) return message.resize(header_offset);
     if (header.version == kFormatVersion) continue;
     // A block of version 1 has one extent. It gets a new checksum, so its bytes must match the stored one.
-    const Bytes bytes = Bytes(message).subspan(extent_offset);
+    const Bytes bytes(begin, end);
     if (block.compute_extent_checksum(bytes) != extent.checksum) return message.resize(header_offset);
     const IndexEntry entry(bytes.size(), 0, compute_checksum(bytes));
     header.index_checksum = compute_checksum(std::as_bytes(std::span(&entry, 1)));
   }
+  message.resize(end - message.data());
   header.version = kFormatVersion;
   header.run_id = run_id;
   header.checksum = header.compute_header_checksum(0);

@@ -17,8 +17,10 @@ struct NodeService::Share {
   void scan_files(ScanDepth depth, std::uint64_t end_step, const std::stop_token& stop_token) {
     sender.retry_failed_targets();
     if (depth == ScanDepth::kVerify && has_sent_backlog) send_start_time = Clock::now();
-    catalog.scan_files({depth, end_step, [&] { return stop_token.stop_requested(); },
-                        depth == ScanDepth::kVerify ? &sender : nullptr});
+    FileCatalog::Scan scan{depth, end_step, [&] { return stop_token.stop_requested(); },
+                           depth == ScanDepth::kVerify ? &sender : nullptr};
+    if (depth == ScanDepth::kVerify && !has_sent_backlog) send_backlog(scan);
+    catalog.scan_files(scan);
     send_start_time = Clock::time_point::max();
     if (depth == ScanDepth::kVerify && !stop_token.stop_requested()) has_sent_backlog = !sender.find_oldest_failure();
     std::array ranges{catalog.list_ranges(false), catalog.list_ranges(true)};
@@ -26,6 +28,15 @@ struct NodeService::Share {
     listed_ranges = std::move(ranges[0]);
     durable_ranges = std::move(ranges[1]);
     send_failure = sender.find_oldest_failure();
+  }
+
+  // A received copy outlives the loss of another host even before its read-back, so the sends come first.
+  void send_backlog(FileCatalog::Scan scan) {
+    scan.reads_only_for_consumer = true;
+    sender.set_progress(&restoration);
+    catalog.scan_files(scan);
+    sender.set_progress(nullptr);
+    if (!scan.is_cancelled()) restoration.record_end();
   }
 
   std::shared_ptr<IoWatchdog> watchdog;
@@ -36,6 +47,7 @@ struct NodeService::Share {
   bool has_sent_backlog = false;
 
   std::mutex mutex;
+  RestorationProgress restoration;
   std::atomic<Clock::time_point> send_start_time = Clock::time_point::max();  // Of such a later scan, while it runs.
   std::vector<CommittedRange> listed_ranges;
   std::vector<CommittedRange> durable_ranges;
@@ -78,7 +90,7 @@ ServerAddress NodeService::listen(const Manifest& manifest, const detail::HostDe
                                               environment_.reporter, environment_.input.make_cell_reader,
                                               assign_threads(manifest));
   }
-  return server_->listen(manifest, host);
+  return server_->listen(manifest, host, environment_.combines_partitions);
 }
 
 void NodeService::set_network(ReplicaNetwork network) {
@@ -91,11 +103,13 @@ void NodeService::set_network(ReplicaNetwork network) {
 // Every thread gets all transfers, because an earlier version wrote files with blocks of any partitions.
 void NodeService::set_transfers(const std::vector<Transfer>& transfers) {
   scan_stop_source_.request_stop();
-  for (const auto& worker : workers_)
+  for (const auto& worker : workers_) {
+    worker->share->restoration.record_progress();
     worker->thread.submit_task([share = worker->share, transfers] {
       share->sender.set_transfers(transfers);
       share->has_sent_backlog = false;
     });
+  }
 }
 
 void NodeService::start_scan(ScanDepth depth, std::uint64_t end_step) { submit_scans(depth, end_step, std::nullopt); }
@@ -126,6 +140,10 @@ void NodeService::submit_scans(ScanDepth depth, std::uint64_t end_step,
 bool NodeService::is_sending_since(std::chrono::steady_clock::time_point time) const noexcept {
   return std::ranges::any_of(workers_,
                              [&](const auto& worker) { return worker->share->send_start_time.load() <= time; });
+}
+
+bool NodeService::is_restoring() const noexcept {
+  return std::ranges::any_of(workers_, [](const auto& worker) { return worker->share->restoration.is_advancing(); });
 }
 
 bool NodeService::is_scan_complete() {

@@ -25,6 +25,7 @@ class NodeService {
     std::size_t thread_count = 1;  // Each has its own share of the partitions.
     InputAccess input{};
     std::chrono::nanoseconds max_send_time{};  // See StoreEnvironment.
+    bool combines_partitions = false;          // See PartWriter.
   };
 
   explicit NodeService(Environment environment);
@@ -48,6 +49,8 @@ class NodeService {
   // True if a scan that began at `time` or earlier is still sending new output. One that restores earlier copies, or
   // follows a failed send, does not count.
   [[nodiscard]] bool is_sending_since(std::chrono::steady_clock::time_point time) const noexcept;
+  // True from set_transfers() until a scan has sent all that this node had for them, while the targets accept it.
+  [[nodiscard]] bool is_restoring() const noexcept;
   // Both throw the failure of any file operation of this node.
   [[nodiscard]] bool is_scan_complete();
   void throw_if_failed() const;

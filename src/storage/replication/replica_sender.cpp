@@ -103,6 +103,7 @@ void ReplicaSender::flush_message(std::uint32_t target_node) {
   const std::vector<std::byte> reply = send_message(target_node);
   Target& target = targets_.at(target_node);
   const bool is_answered = reply.size() == target.blocks.size();
+  if (is_answered && progress_ != nullptr) progress_->record_progress();
   for (std::size_t index = 0; index < target.blocks.size(); ++index) {
     const auto& [route, steps, omits_input] = target.blocks[index];
     if (is_answered && reply[index] != std::byte{0}) {

@@ -7,6 +7,7 @@
 #include "base/buffer_pool.hpp"
 #include "storage/catalog/file_catalog.hpp"
 #include "storage/replication/replica_protocol.hpp"
+#include "storage/restoration_progress.hpp"
 #include "system/random_id.hpp"
 #include "transport/secure_stream.hpp"
 
@@ -33,6 +34,8 @@ class ReplicaSender final : public BlockConsumer {
   void set_network(std::shared_ptr<const ReplicaNetwork> network);
   // Replaces the earlier ones.
   void set_transfers(std::span<const Transfer> transfers);
+  // Unless it is null, `progress` records each message that a target has answered.
+  void set_progress(RestorationProgress* progress) noexcept { progress_ = progress; }
   // A target that has failed gets nothing until this call.
   void retry_failed_targets();
   [[nodiscard]] std::optional<SendFailure> find_oldest_failure() const;
@@ -73,6 +76,7 @@ class ReplicaSender final : public BlockConsumer {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Route>> routes_;  // By partition count and partition.
   std::map<std::uint32_t, Target> targets_;                                       // By node.
   BufferPool message_buffers_;
+  RestorationProgress* progress_ = nullptr;
   bool needs_blocks_again_ = false;  // Of this pass.
 };
 

@@ -58,14 +58,16 @@ bool ReplicaServer::has_foreign_change() const noexcept {
   return std::ranges::any_of(writers_, [](const Writer& writer) { return writer.files->writer.has_foreign_change(); });
 }
 
-ServerAddress ReplicaServer::listen(const Manifest& manifest, const detail::HostDescription& host) {
+ServerAddress ReplicaServer::listen(const Manifest& manifest, const detail::HostDescription& host,
+                                    bool combines_partitions) {
   const protocol::Address preferred{host.ip, host.port};
   run_ = manifest.get_start();
   is_closing_ = false;
   for (const Writer& writer : writers_) {
-    writer.thread->submit_task([files = writer.files, run = run_, host] {
+    writer.thread->submit_task([files = writer.files, run = run_, host, combines_partitions] {
       enter_host_thread(host.resources);
-      files->writer.configure({run, host.has_shared_cores});
+      files->writer.configure(
+          {.run = run, .uses_direct_io = host.has_shared_cores, .combines_partitions = combines_partitions});
     });
   }
   FileDescriptor listener = open_listener(preferred);

@@ -26,7 +26,7 @@ class ReplicaServer {
   ~ReplicaServer() { close(); }
 
   // Listens on the TCP port of `host`, or on any port if that is taken. The server must be closed.
-  ServerAddress listen(const Manifest& manifest, const detail::HostDescription& host);
+  ServerAddress listen(const Manifest& manifest, const detail::HostDescription& host, bool combines_partitions);
   // Does not wait for the disk.
   void close() noexcept;
 

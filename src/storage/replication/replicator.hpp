@@ -48,6 +48,7 @@ class Replicator {
   [[nodiscard]] bool are_copies_behind() const noexcept;
   // Returns false if that is still so after the blocking time.
   [[nodiscard]] bool wait_for_copies() const;
+  [[nodiscard]] bool is_restoring() const noexcept { return is_leader() && can_send() && service_->is_restoring(); }
   // The same work for a checkpoint. poll() starts nothing until is_scan_complete() has returned true.
   void start_scan(ScanDepth depth, std::uint64_t end_step);
   [[nodiscard]] bool is_scan_complete();

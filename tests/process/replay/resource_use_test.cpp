@@ -170,16 +170,6 @@ TEST_F(ResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
   EXPECT_LE(added_mib, 16);
 }
 
-// With the limit of 2^20 partitions, one step creates a million files.
-TEST_F(KnownIssueResourceUse, PartitionsShareFiles) {
-  constexpr int kPartitionCount = 64;
-  const std::string words =
-      fmt::format("replay -n 1 --generate 640 --steps 1 --partitions {} --output output", kPartitionCount);
-  ASSERT_EQ(run_on_machine(words).exit_status, 0);
-  const std::size_t file_count = hash_files(get_path(0, "output")).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(file_count, kPartitionCount), "file_count");
-}
-
 // A rank keeps the files of up to 64 partitions open.
 TEST_F(KnownIssueResourceUse, TheDescriptorLimitThatTheLauncherNamesSuffices) {
 #ifdef RANKSCAN_HAS_SANITIZERS

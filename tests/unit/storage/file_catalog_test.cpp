@@ -95,6 +95,38 @@ TEST(FileCatalog, ABlockAfterTheCheckpointIsReadAgainIfItsWritersFsyncMayHaveTak
   EXPECT_EQ(ranges.front().end_step, 1);
 }
 
+TEST(FileCatalog, EachPartitionHasOneRangeInACombinedFileUntilItRepeatsAStepOrTheFileIsFull) {
+  const auto disk = std::make_shared<test::ModelDisk>();
+  test::ModelFileSystem file_system(disk);
+  const Directory directory(file_system, "/output");
+  directory.create();
+  PartWriter writer(directory, PartKind::kReplica);
+  writer.configure({.combines_partitions = true});
+  FileCatalog catalog(directory);
+  catalog.configure({.step_count = 9}, [](std::uint32_t /*partition*/) { return true; });
+  BlockBuffer block;
+  const auto append_block = [&](std::uint32_t partition, std::uint64_t step, std::size_t byte_count = 0) {
+    block.reset(step);
+    std::ignore = block.extend_extent(byte_count);
+    block.close_extent();
+    writer.append_block(block, partition, 300);
+  };
+  for (const std::uint64_t step : {0, 1, 2}) {
+    for (const std::uint32_t partition : {7, 255, 256}) append_block(partition, step);
+  }
+  append_block(255, 1);
+  append_block(7, 3, std::size_t{64} << 20U);
+  append_block(256, 3);
+  catalog.scan_files({ScanDepth::kSync, 9});
+  std::vector<std::array<std::uint64_t, 3>> ranges;
+  for (const CommittedRange& range : catalog.list_ranges(true))
+    ranges.push_back({range.partition, range.first_step, range.end_step});
+  EXPECT_THAT(ranges, testing::UnorderedElementsAreArray<decltype(ranges)>(
+                          {{7, 0, 3}, {255, 0, 3}, {255, 1, 2}, {7, 3, 4}, {256, 0, 4}}));
+  EXPECT_THAT(disk->list_paths("/output/combined-"), testing::SizeIs(3));
+  EXPECT_THAT(disk->list_paths("/output/replica-00007"), testing::SizeIs(1));
+}
+
 // After an abort, ext4 answers each fsync with EROFS.
 TEST(FileCatalog, AnAbortedFileSystemMakesNothingDurable) {
   test::ModelFileSystem file_system(std::make_shared<test::ModelDisk>());
