@@ -10,7 +10,7 @@ of each of the 4,096 partitions, one request at a time, for a range that covered
 
 ## The limit
 
-A host has 47 million events, in 390 MB. The steps' own `apply` takes about 13 ns for an event, which is 0.3 s on 2 cores. A stage with
+A host has 47 million events, in 390 MB. The steps' own `apply` takes about 12 ns for an event, which is 0.3 s on 2 cores. A stage with
 nearly no work takes 0.5 to 0.9 s on these machines. So the limit is about 1 s if no event moves. If each event crosses the network
 once, it is 390 MB at 80 MB/s, or 5 s.
 
