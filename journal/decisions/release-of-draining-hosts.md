@@ -39,8 +39,7 @@ releases fewer hosts than that number, for as long as the hosts stay the same.
 - A program cannot tell the library which files or sets a later call will use. A stage that has ended protects its files
   only within its `run_on_leaders`.
 - A program with single copies that makes only plain calls for three fifths of the grace period loses the host, with 1.
-- The sets of a subgroup are not handed over. A host that has had one, or that runs a subgroup's stage, exits with 1
-  from a drain.
+- The sets and stages of subgroups were covered [later](../bugs/storage/drain-relied-on-the-ranks-memory.md).
 - A stop for lack of a majority still gives 143 on all hosts, whatever they store: the last of several staggered signals
   must not turn a stop into a failure.
 - With one copy of the output, a drain that meets a fault after the loop's final commit stops the job, with 1 on that host,

@@ -24,6 +24,7 @@ NFS could not be mounted, and nothing ran on more than one machine.
 
 ## Leads that nobody has followed
 - Three nights stopped with "only draining hosts have some partitions" in the stages `match` and `pack`. About 75 directed attempts did not repeat it.
+  It was [fixed later](../bugs/storage/drain-between-two-stages.md).
 - Two refusals are new: of a correction whose `original-time` is that of an earlier correction, and of the night after a cancellation that has the next day's time.
 
 Five further leads [have been followed](../bugs/night/leads-of-the-second-testers.md). No tester has tried the fixes of the second set's finds.

@@ -67,7 +67,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.release_timeout_ns = job.grace_period_ns / 5 * 3;
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
-  formation.subgroup_set_flag = options.subgroup_set_flag;
+  formation.set_registry = options.set_registry;
   formation.begin_disk_check = std::bind_front(&DiskMonitor::begin_check, &disks);
   formation.finish_disk_check = std::bind_front(&DiskMonitor::finish_check, &disks);
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
@@ -211,6 +211,9 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
+  if (options_.set_registry != nullptr) {
+    server_.send_reply(job_rank, {job::kSetRegistryRequest}, options_.set_registry->list_descriptors());
+  }
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello),
                           job::name_program(hello, options_.launch_command));

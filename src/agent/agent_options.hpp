@@ -1,7 +1,6 @@
 // What an agent needs to know about its job and its host.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <string>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "agent/rank_server.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "job/job_options.hpp"
+#include "job/shared_set_registry.hpp"
 #include "protocol/membership/durable_state.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -47,7 +47,7 @@ struct AgentOptions {
   std::uint64_t launcher_id = 0;
   std::function<std::optional<bool>(const protocol::DurableState& state)> store_state;
   std::function<std::optional<bool>(bool should_wait)> finish_store;
-  std::atomic<bool>* subgroup_set_flag = nullptr;
+  job::SharedSetRegistry* set_registry = nullptr;  // Only with --nodes.
 
   std::vector<std::string> launch_command;  // That of each rank. Empty under a foreign launcher, as is the next.
   AdmissionHandler admit_process;

@@ -61,6 +61,7 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
     return epoch_->get_region().get_loop_signals().get_count(signal) > 0;
   }
+  void request_release() override { epoch_->get_region().get_loop_signals().release.request_release(); }
   [[nodiscard]] HostRelease get_release() const override {
     return epoch_->get_region().get_loop_signals().release.load_release(epoch_->get_config().settings.host_set_id);
   }

@@ -63,7 +63,7 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
   settings.job_id = membership.job_id;
   settings.recovery_count = membership.epoch_count - 1;
   settings.eviction_count = membership.policy.count_evictions();
-  for (const protocol::Peer& peer : membership.hosts) settings.host_set_id += peer.incarnation;
+  settings.host_set_id = membership.compute_host_set_id();
   settings.key =
       transport::derive_epoch_key(transport::derive_salted_key(job_key, membership.key_salt), settings.epoch_id);
   settings.cipher = membership.cipher;

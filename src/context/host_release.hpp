@@ -25,13 +25,14 @@ struct HostRelease {
   // Independent of a drain: the fewest copies that the epoch's hosts have of a partition of any data set, or 0 if that
   // is unknown.
   std::uint16_t min_copy_count = 0;
-  bool has_counted_copies = false;  // False if no running rank of the host has counted them, as after a restart.
-  bool ignores_data_sets = false;   // No rank that has stated `state` has ever known of a data set.
+  bool has_counted_copies = false;  // False if neither the host's ranks nor its SetRegistry have a count.
+  // Only the agent reports it: a stage of a subgroup may still need this draining host.
+  bool is_held_by_subgroup = false;
 
   bool operator==(const HostRelease&) const = default;
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.state, self.machine_count, self.min_copy_count),
-                          std::tuple(pack_flags(self.has_counted_copies, self.ignores_data_sets)));
+                          std::tuple(pack_flags(self.has_counted_copies, self.is_held_by_subgroup)));
   }
 };
 
@@ -43,8 +44,7 @@ struct DataSetCopies {
 
 class SharedHostRelease {
  public:
-  void store_state(ReleaseState state, std::uint16_t machine_count, bool ignores_data_sets) {
-    ignores_data_sets_ = ignores_data_sets;
+  void store_state(ReleaseState state, std::uint16_t machine_count) {
     machine_count_ = machine_count;
     state_ = state;
   }
@@ -53,10 +53,13 @@ class SharedHostRelease {
     host_set_id_ = copies.host_set_id;
     has_counted_copies_ = true;
   }
+  // In a subgroup, whose ranks do not see the job's requests: the host is draining.
+  void request_release() { is_requested_ = true; }
+  [[nodiscard]] bool is_requested() const { return is_requested_; }
   // `host_set_id` is that of the epoch.
   [[nodiscard]] HostRelease load_release(std::uint64_t host_set_id) const {
     return {state_, machine_count_, host_set_id_ == host_set_id ? min_copy_count_.load() : std::uint16_t{0},
-            has_counted_copies_, ignores_data_sets_};
+            has_counted_copies_};
   }
 
  private:
@@ -65,7 +68,7 @@ class SharedHostRelease {
   std::atomic<std::uint16_t> min_copy_count_;
   std::atomic<std::uint64_t> host_set_id_;
   std::atomic<bool> has_counted_copies_;
-  std::atomic<bool> ignores_data_sets_;
+  std::atomic<bool> is_requested_;
 };
 
 }  // namespace rankscan

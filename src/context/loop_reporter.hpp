@@ -49,9 +49,14 @@ class LoopReporter {
   }
 
   // Only for the current epoch.
-  void publish_release(ReleaseState state, std::uint16_t machine_count = 0, bool ignores_data_sets = false) {
+  void publish_release(ReleaseState state, std::uint16_t machine_count = 0) {
     const std::scoped_lock lock(mutex_);
-    if (shared_counts_ != nullptr) shared_counts_->release.store_state(state, machine_count, ignores_data_sets);
+    if (shared_counts_ != nullptr) shared_counts_->release.store_state(state, machine_count);
+  }
+  // See SharedHostRelease::request_release.
+  [[nodiscard]] bool is_release_requested() {
+    const std::scoped_lock lock(mutex_);
+    return shared_counts_ != nullptr && shared_counts_->release.is_requested();
   }
 
   // Only a host's leader calls it.

@@ -18,6 +18,7 @@
 
 namespace rankscan {
 class Communicator;
+class SetRegistry;
 struct MountKey;
 }  // namespace rankscan
 
@@ -68,7 +69,8 @@ struct LoopState {
   std::uint64_t host_set_id = 0;                        // That of the epoch's settings.
   std::uint64_t member_hash = 0;                        // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
-  StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.
+  std::shared_ptr<SetRegistry> set_registry{};  // Null unless the launcher has --nodes.
+  StorageHost storage_host{};                   // This rank's, without a disk. It has no launcher under a foreign one.
   std::function<void()> allow_relocation{};
   std::function<void()> update_timeout{};  // After a change of `supervised_depth`.
   std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>

@@ -23,7 +23,8 @@ DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork
     : options_(std::move(options)),
       files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
       remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())),
-      history_(network ? network->get_set_history() : std::make_shared<SetHistory>()) {
+      history_(network ? network->get_set_history() : std::make_shared<SetHistory>()),
+      registry_(network ? network->get_set_registry() : nullptr) {
   remote_->assign_set_id(options_.set_id);
 }
 
@@ -154,6 +155,11 @@ void DataSetState::remove(bool removes_directory) {
   if (placement && !placement->layout->is_leader) {
     if (is_remembered) history_->add_removal(files_->get_path(), origin_id_, {}, {});
     return files_->clear_catalog();
+  }
+  if (registry_ && options_.is_durable) {
+    registry_->remove_sets([this](std::uint64_t /*set_id*/, const RegisteredSet& set) {
+      return set.origin_id == origin_id_ && set.directory == files_->get_path();
+    });
   }
   std::vector<std::uint64_t> origin_ids = record_ ? record_->replaced_origin_ids : std::vector<std::uint64_t>();
   origin_ids.push_back(origin_id_);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "context/set_registry.hpp"
 #include "input/copy_restoration.hpp"
 #include "input/leader_run.hpp"
 #include "input/remote_copies.hpp"
@@ -109,6 +110,7 @@ class DataSetState {
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
   std::shared_ptr<SetHistory> history_;
+  std::shared_ptr<SetRegistry> registry_;  // It may be null.
   std::shared_ptr<DamageRepair> repair_ = std::make_shared<DamageRepair>();
   std::uint64_t origin_id_ = 0;
   std::shared_ptr<SetClaim> claim_;

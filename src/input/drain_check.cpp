@@ -57,11 +57,12 @@ class DrainCheck {
 
   // Collective. Returns false unless some rank has a drain request, and none a stop request.
   bool answer_request() {
-    std::array<std::uint64_t, 3> values{static_cast<std::uint64_t>(communicator_.poll_job_request()),
-                                        network_->has_known_sets() ? 1U : 0U, network_->has_had_sets() ? 1U : 0U};
+    const bool has_sets =
+        network_->has_known_sets() || (state_.set_registry && state_.set_registry->summarize_sets().has_sets);
+    std::array<std::uint64_t, 2> values{static_cast<std::uint64_t>(communicator_.poll_job_request()),
+                                        has_sets ? 1U : 0U};
     communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
     has_sets_ = values[1] != 0;
-    has_had_sets_ = has_sets_ || values[2] != 0;
     if (static_cast<JobRequest>(values[0]) != JobRequest::kDrain) return false;
     release_hosts();
     return true;
@@ -90,7 +91,7 @@ class DrainCheck {
   void publish_state(ReleaseState state) const {
     if (!terms_.is_host_draining) return;
     const int machine_count = std::max<int>(terms_.machine_count, output_.copy_count);
-    state_.reporter->publish_release(state, static_cast<std::uint16_t>(machine_count), !has_had_sets_);
+    state_.reporter->publish_release(state, static_cast<std::uint16_t>(machine_count));
   }
 
   bool locate_only_copies(const LeaderContext& context) {
@@ -102,6 +103,7 @@ class DrainCheck {
 
   bool hand_over_only_copies() {
     const auto hand_over = [this](const LeaderContext& context) {
+      network_->load_registered_sets(context);
       network_->share_sets(context);
       sets_ = network_->open_known_sets(/*includes_received=*/true);
       if (!locate_only_copies(context)) return encode_fields(true);
@@ -128,9 +130,8 @@ class DrainCheck {
   const detail::LoopState& state_ = detail::get_loop_state(communicator_);
   std::shared_ptr<HostNetwork> network_ = get_host_network(communicator_);
   HostRounds rounds_{communicator_, network_->get_client(), {.throws_on_request = false}};
-  bool has_sets_ = false;      // On any rank.
-  bool has_had_sets_ = false;  // On any rank.
-  SetList sets_;               // On a leader.
+  bool has_sets_ = false;  // On any rank.
+  SetList sets_;           // On a leader.
 };
 
 }  // namespace

@@ -1,6 +1,10 @@
 #include "input/durable_sets.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+
+#include "system/diagnostic.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -60,7 +64,32 @@ bool is_same_set(const SetOptions& options, const SetOptions& other) {
          (options.key == other.key && !options.directories.empty() && options.directories == other.directories);
 }
 
+bool is_below(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  if (path.empty()) return false;
+  const std::filesystem::path relative_path = absolute(path).lexically_relative(absolute(directory));
+  return !relative_path.empty() && *relative_path.begin() != "..";
+}
+
+// Of the commit record of a registered set.
+struct RecordRead {
+  SetOptions options;
+  std::uint64_t origin_id = 0;
+  std::unique_ptr<DirectoryWorker> worker;
+  std::future<std::vector<SetRecord>> result;
+};
+
 }  // namespace
+
+RegisteredSet make_registered_set(const SetOptions& options, const SetRecord& record, bool is_shared,
+                                  std::uint16_t min_copy_count) {
+  return {options.key,
+          record.origin_id,
+          options.directories.empty() ? "" : storage::make_directories(options.directories).front().get_path(),
+          options.io_timeout.count(),
+          options.is_recomputable,
+          is_shared,
+          min_copy_count};
+}
 
 void DurableSets::add_set(const DataSetState& set, std::shared_ptr<const SetRecord> record) {
   Entry added{set.get_options(), std::move(record), set.get_removal_flag()};
@@ -80,12 +109,13 @@ void DurableSets::add_set(const DataSetState& set, std::shared_ptr<const SetReco
   entries_[set_id] = std::move(added);
 }
 
-void DurableSets::forget_sets(const std::filesystem::path& directory) {
+void DurableSets::forget_sets(const std::filesystem::path& directory, SetRegistry* registry) {
   forget_sets_if([&](const Entry& entry) {
-    if (entry.options.directories.empty()) return false;
-    const std::filesystem::path path = entry.options.directories.front().lexically_relative(directory);
-    return !path.empty() && *path.begin() != "..";
+    return !entry.options.directories.empty() && is_below(entry.options.directories.front(), directory);
   });
+  if (registry == nullptr) return;
+  registry->remove_sets(
+      [&](std::uint64_t /*set_id*/, const RegisteredSet& set) { return is_below(set.directory, directory); });
 }
 
 void DurableSets::forget_removed_sets() {
@@ -104,7 +134,42 @@ void DurableSets::record_copies(std::uint64_t set_id, const DataSetCopies& copie
   if (const auto entry = entries_.find(set_id); entry != entries_.end()) entry->second.copies = copies;
 }
 
-void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_set_id) {
+void DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry) {
+  forget_removed_sets();
+  // An outdated entry would hide the set that has replaced it.
+  forget_sets_if([&](const Entry& entry) {
+    return entry.is_received() && registry != nullptr && registry->is_removed(entry.options.set_id);
+  });
+  std::vector<RecordRead> reads;
+  for (const auto& [set_id, set] : registry != nullptr ? registry->list_sets() : RegisteredSets()) {
+    if (set.directory.empty() || entries_.contains(set_id) || forgotten_ids_.contains(set_id)) continue;
+    const std::chrono::nanoseconds io_timeout(set.io_timeout_ns);
+    auto worker = std::make_unique<DirectoryWorker>(set.directory, io_timeout, context.layout->own_host.resources);
+    std::future<std::vector<SetRecord>> result = worker->submit_job(&read_set_records);
+    reads.push_back({{{set.directory}, set.key, set_id, true, set.is_recomputable, io_timeout},
+                     set.origin_id,
+                     std::move(worker),
+                     std::move(result)});
+  }
+  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
+    for (; !reads.empty(); reads.pop_back()) {
+      RecordRead& read = reads.back();
+      try {
+        std::optional<std::vector<SetRecord>> records = poll_job(*read.worker, read.result);
+        if (!records) return std::nullopt;
+        const auto record = std::ranges::find(*records, read.origin_id, &SetRecord::origin_id);
+        if (record != records->end())
+          add_received_set({read.options, std::make_shared<const SetRecord>(std::move(*record))});
+      } catch (const std::exception& error) {
+        print_diagnostic(fmt::format("warning: {}", error.what()));  // The job could not read this copy either.
+      }
+    }
+    return true;
+  });
+}
+
+void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_set_id, SetRegistry* registry) {
+  const RegisteredSets registered_sets = registry != nullptr ? registry->list_sets() : RegisteredSets();
   forget_removed_sets();
   std::vector<SetSummary> own_summaries;
   for (const auto& [set_id, entry] : entries_) {
@@ -115,7 +180,8 @@ void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_se
 
   std::vector<std::uint64_t> own_obsolete_ids;
   for (const auto& [set_id, merged] : sets) {
-    if (!merged.has_had_handle && forgotten_ids_.contains(set_id)) own_obsolete_ids.push_back(set_id);
+    const bool is_forgotten = forgotten_ids_.contains(set_id) || (registry != nullptr && registry->is_removed(set_id));
+    if (!merged.has_had_handle && is_forgotten) own_obsolete_ids.push_back(set_id);
   }
   for (const std::vector<std::uint64_t>& obsolete_ids : context.group.gather_values(own_obsolete_ids)) {
     for (const std::uint64_t set_id : obsolete_ids) {
@@ -126,15 +192,24 @@ void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_se
   }
 
   for (const auto& [set_id, merged] : sets) {
-    if (merged.leader_count < context.layout->leaders.size()) transfer_set(context, set_id, merged.source_index);
+    if (merged.leader_count < context.layout->leaders.size())
+      transfer_set(context, set_id, merged.source_index, registered_sets);
     const auto entry = entries_.find(set_id);
     if (entry != entries_.end() && entry->second.is_received() && merged.min_copy_count) {
       entry->second.copies = {host_set_id, *merged.min_copy_count};
     }
   }
+  if (registry == nullptr) return;
+  registry->remove_sets(
+      [this](std::uint64_t set_id, const RegisteredSet& /*set*/) { return forgotten_ids_.contains(set_id); });
+  for (const auto& [set_id, entry] : entries_) {
+    const std::uint16_t copy_count = entry.copies.host_set_id == host_set_id ? entry.copies.min_copy_count : 0;
+    registry->add_set(set_id, make_registered_set(entry.options, *entry.record, /*is_shared=*/true, copy_count));
+  }
 }
 
-void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index) {
+void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index,
+                               const RegisteredSets& registered_sets) {
   const HostLayout& layout = *context.layout;
   SetMessage message;
   if (source_index == layout.own_index) {
@@ -151,6 +226,16 @@ void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_i
     received.host_directories[host_id] = path;
     if (host_id == layout.leaders[layout.own_index].host_id) received.options.directories.emplace_back(path);
   }
+  for (const auto& [other_id, set] : registered_sets) {
+    const bool has_path = set.origin_id == received.record->origin_id && !set.directory.empty();
+    if (has_path && (other_id == set_id || received.options.directories.empty()))
+      received.options.directories = {set.directory};
+  }
+  add_received_set(std::move(received));
+}
+
+void DurableSets::add_received_set(Entry received) {
+  const std::uint64_t set_id = received.options.set_id;
   const auto is_duplicate = [&](const auto& entry) { return is_same_set(entry.second.options, received.options); };
   if (!forgotten_ids_.contains(set_id) && std::ranges::none_of(entries_, is_duplicate)) {
     entries_[set_id] = std::move(received);

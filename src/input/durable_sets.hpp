@@ -11,7 +11,11 @@
 
 namespace rankscan::input {
 
-// A process that continues at a mark has no handle of the earlier sets, so it receives them from the other leaders.
+[[nodiscard]] RegisteredSet make_registered_set(const SetOptions& options, const SetRecord& record, bool is_shared,
+                                                std::uint16_t min_copy_count);
+
+// A process that continues at a mark has no handle of the earlier sets, nor has the job's communicator one of its
+// subgroups' sets. A leader receives those from the other leaders or from its host's `registry`, which may be null.
 class DurableSets {
  public:
   struct Entry {
@@ -27,20 +31,26 @@ class DurableSets {
   // It replaces an earlier handle of the same set.
   void add_set(const DataSetState& set, std::shared_ptr<const SetRecord> record);
   // Those below `directory`.
-  void forget_sets(const std::filesystem::path& directory);
+  void forget_sets(const std::filesystem::path& directory, SetRegistry* registry);
   void forget_removed_sets();
   // Does nothing for an unknown `set_id`.
   void record_copies(std::uint64_t set_id, const DataSetCopies& copies);
   // By set id.
   [[nodiscard]] const std::map<std::uint64_t, Entry>& get_entries() const noexcept { return entries_; }
 
-  // Collective among the leaders. Each then has the sets of all, and their copy counts for `host_set_id`.
-  void share_sets(const LeaderContext& context, std::uint64_t host_set_id);
+  // Collective among the leaders: adds the sets of `registry` whose commit record this host has.
+  void load_sets(const LeaderContext& context, SetRegistry* registry);
+  // Collective among the leaders. Each of them and its `registry` then have the sets of all, and their copy counts for
+  // `host_set_id`.
+  void share_sets(const LeaderContext& context, std::uint64_t host_set_id, SetRegistry* registry);
 
  private:
   void forget_sets_if(const std::function<bool(const Entry&)>& is_selected);
   // Collective. The leader with `source_index` has the set.
-  void transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index);
+  void transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index,
+                    const RegisteredSets& registered_sets);
+  // Does nothing if the set is known or forgotten.
+  void add_received_set(Entry received);
 
   std::map<std::uint64_t, Entry> entries_;
   std::set<std::uint64_t> forgotten_ids_;  // A leader that has only received a set does not see its removal.

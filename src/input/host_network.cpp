@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "context/lane.hpp"
-#include "context/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::input {
@@ -62,10 +61,10 @@ std::vector<HostCopies> select_copies(std::span<const std::vector<CopyReport>> r
 }
 
 // The fewest hosts that have all of any one partition.
-std::uint16_t count_min_copies(const DataSetState& set) {
+std::uint16_t count_min_copies(const DataSetState& set, const SetRecord& record) {
   const std::shared_ptr<const SetPlacement> placement = set.get_remote()->get_placement();
   if (!placement) return 0;
-  const std::uint64_t partition_count = set.get_record()->definition.partition_count;
+  const std::uint64_t partition_count = record.definition.partition_count;
   std::map<std::uint64_t, int> differences{{0, 0}};  // By partition: its copy count minus that of the previous one.
   for (const HostCopies& host : placement->copies) {
     for (const PartitionRange range : host.complete.get_ranges()) {
@@ -98,9 +97,10 @@ void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) {
   if (election_.layout && election_.layout->is_leader) publish_copies(record_copies(list_sets()));
 }
 
-void HostNetwork::set_reporter(const std::shared_ptr<LoopReporter>& reporter) {
-  if (reporter_ == reporter) return;
-  reporter_ = reporter;
+void HostNetwork::set_communicator(const detail::LoopState& state) {
+  if (reporter_ == state.reporter) return;
+  reporter_ = state.reporter;
+  set_registry_ = state.set_registry;
   if (set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
@@ -273,12 +273,19 @@ void HostNetwork::locate_sets(const LeaderContext& context) {
   for (const std::uint64_t set_id : locate_copies(context, sets)) recompute_set(context, set_id);
   const std::uint16_t min_count = record_copies(sets);
   if (election_.has_sets) share_sets(context);
-  if (has_had_sets() || has_known_sets()) publish_copies(min_count);
+  if (set_signal_ || has_known_sets()) publish_copies(min_count);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
 }
 
+void HostNetwork::register_set(const LeaderContext& context, const DataSetState& set, const SetRecord& record) const {
+  if (!set_registry_ || !set.get_options().is_durable) return;
+  set_registry_->add_set(
+      set.get_options().set_id,
+      make_registered_set(set.get_options(), record, !context.layout->is_subgroup, count_min_copies(set, record)));
+}
+
 void HostNetwork::share_sets(const LeaderContext& context) {
-  durable_sets_.share_sets(context, host_set_id_);
+  durable_sets_.share_sets(context, host_set_id_, context.layout->is_subgroup ? nullptr : set_registry_.get());
   if (!set_signal_ && has_known_sets()) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
@@ -291,7 +298,7 @@ int HostNetwork::count_draining_hosts(HostRounds& rounds) {
 std::uint16_t HostNetwork::record_copies(std::span<const std::shared_ptr<DataSetState>> located_sets) {
   std::uint16_t min_count = UINT16_MAX;
   for (const std::shared_ptr<DataSetState>& set : located_sets) {
-    const std::uint16_t copy_count = count_min_copies(*set);
+    const std::uint16_t copy_count = count_min_copies(*set, *set->get_record());
     min_count = std::min(min_count, copy_count);
     durable_sets_.record_copies(set->get_options().set_id, {host_set_id_, copy_count});
   }
@@ -309,7 +316,7 @@ std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator) {
   std::shared_ptr<void>& network = detail::get_loop_state(communicator).history->host_network;
   if (!network) network = std::make_shared<HostNetwork>();
   std::shared_ptr<HostNetwork> host_network = std::static_pointer_cast<HostNetwork>(network);
-  host_network->set_reporter(detail::get_loop_state(communicator).reporter);
+  host_network->set_communicator(detail::get_loop_state(communicator));
   return host_network;
 }
 

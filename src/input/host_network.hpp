@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "context/loop_reporter.hpp"
+#include "context/loop_state.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
 #include "input/durable_sets.hpp"
@@ -22,9 +23,10 @@ using LeaderFunction = std::function<std::vector<std::byte>(const LeaderContext&
 class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
  public:
   // The communicators that share this object are open one at a time.
-  void set_reporter(const std::shared_ptr<LoopReporter>& reporter);
+  void set_communicator(const detail::LoopState& state);
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
   [[nodiscard]] const std::shared_ptr<SetHistory>& get_set_history() const noexcept { return set_history_; }
+  [[nodiscard]] const std::shared_ptr<SetRegistry>& get_set_registry() const noexcept { return set_registry_; }
   // True on a rank that has lost no election yet, and so may be a leader.
   [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
@@ -35,10 +37,10 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
     durable_sets_.add_set(set, std::move(record));
   }
   // Those below `directory`.
-  void forget_sets(const std::filesystem::path& directory) { durable_sets_.forget_sets(directory); }
+  void forget_sets(const std::filesystem::path& directory) {
+    durable_sets_.forget_sets(directory, may_lead() ? set_registry_.get() : nullptr);
+  }
   [[nodiscard]] bool has_known_sets() { return !list_sets().empty() || !durable_sets_.get_entries().empty(); }
-  // True if this process has had or received a set, even one that is now removed.
-  [[nodiscard]] bool has_had_sets() const noexcept { return set_signal_.has_value(); }
   // The open sets, and a new state for each remembered one that is not open.
   [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets(bool includes_received);
 
@@ -64,6 +66,10 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   // The rest is for a run. This one is collective: once in each epoch it finds the copies of all sets, recomputes what
   // it can, and starts to replace lost copies.
   void locate_sets(const LeaderContext& context);
+  // Before the stage that has committed or found the durable `set` returns on any rank.
+  void register_set(const LeaderContext& context, const DataSetState& set, const SetRecord& record) const;
+  // Collective: each leader adds the sets of its host's SetRegistry that its process does not know.
+  void load_registered_sets(const LeaderContext& context) { durable_sets_.load_sets(context, set_registry_.get()); }
   // Collective: each leader receives the durable sets that only others know.
   void share_sets(const LeaderContext& context);
   // Collective: sets the placement of `sets`. Returns the ids of the recomputable ones that lack a partition.
@@ -103,6 +109,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
   DurableSets durable_sets_;
   std::shared_ptr<LoopReporter> reporter_;
+  std::shared_ptr<SetRegistry> set_registry_;  // It may be null.
   int output_copy_count_ = 0;
   int handed_over_host_count_ = 0;              // Since the hosts have last changed.
   std::optional<ScopedLoopSignal> set_signal_;  // LoopSignal::kHasDataSets.

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/duration.hpp"
-#include "base/field_codec.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -29,6 +28,7 @@ constexpr std::uint64_t kHasStopRequest = 1U << 1U;
 constexpr std::uint64_t kHasDrainRequest = 1U << 2U;
 constexpr std::uint64_t kHasText = 1U << 3U;
 constexpr std::uint64_t kHasProgress = 1U << 4U;
+constexpr std::uint64_t kHasReleaseRequest = 1U << 5U;
 
 // A rank that has neither a wait nor a failure sends none.
 struct RoundText {
@@ -58,6 +58,7 @@ HostRounds::~HostRounds() {
 
 void HostRounds::begin_attempt() {
   can_evict_ = !detail::get_loop_state(communicator_).is_subgroup && communicator_.get_host_count() > 1;
+  needs_.allow_stage_end();
   own_failure_ = {};
   own_wait_.clear();
   own_progress_ = {};
@@ -84,6 +85,7 @@ bool HostRounds::run_round(bool is_busy) {
   const Status own_failure = std::exchange(own_failure_, {});
   value.flags |= (is_busy ? kIsBusy : 0) | (has_own_stop_request_ ? kHasStopRequest : 0) |
                  (communicator_.poll_job_request() == JobRequest::kDrain ? kHasDrainRequest : 0) |
+                 (reporter_->is_release_requested() ? kHasReleaseRequest : 0) |
                  (own_wait.empty() && own_failure.ok() ? 0 : kHasText);
   auto words = std::bit_cast<std::array<std::uint64_t, sizeof value / sizeof(std::uint64_t)>>(value);
   communicator_.all_reduce(words, words, make_bitwise_or_operator<std::uint64_t>()).throw_if_failed();
@@ -97,36 +99,43 @@ bool HostRounds::run_round(bool is_busy) {
     throw AgreedError(StatusCode::kInterrupted, "the job was stopped");
   }
   if (options_.throws_on_request && request_ == JobRequest::kDrain) respond_to_drain();
+  if (options_.throws_on_request && (value.flags & kHasReleaseRequest) != 0) respond_to_release_request();
   if ((value.flags & kHasProgress) != 0) show_progress(value);
   return (value.flags & kIsBusy) != 0;
 }
 
+std::vector<NeedsReport> HostRounds::gather_needs(bool is_draining) {
+  return gather_values(is_leader_ ? std::optional(needs_.make_report(is_draining)) : std::nullopt);
+}
+
 void HostRounds::respond_to_drain() {
   const bool is_draining = is_leader_ && detail::Lane(communicator_).describe_host().is_draining;
-  const std::vector<std::byte> bytes =
-      gather_bytes(is_leader_ ? encode_fields(needs_.make_report(is_draining)) : std::vector<std::byte>());
-  std::vector<NeedsReport> reports;
-  for (FieldReader reader(bytes); !reader.get_remaining_bytes().empty();) {
-    if (!reader.read(reports.emplace_back()))
-      throw std::runtime_error("the ranks run different versions of the library");
-  }
+  const std::vector<NeedsReport> reports = gather_needs(is_draining);
   if (const DrainResponse response = choose_drain_response(reports); response != DrainResponse::kContinue) {
     throw DrainRequest({is_draining, response == DrainResponse::kRelease,
                         std::ranges::max(reports, {}, &NeedsReport::machine_count).machine_count,
                         static_cast<int>(std::ranges::count(reports, true, &NeedsReport::is_draining))});
   }
+  needs_.allow_stage_end();
   if (is_draining) reporter_->publish_release(ReleaseState::kPending);
+}
+
+// A subgroup cannot move its ranks, so its stage continues until the drain ends the epoch. The job's communicator hands
+// over its durable sets.
+void HostRounds::respond_to_release_request() {
+  const bool is_draining = is_leader_ && reporter_->is_release_requested();
+  const std::vector<NeedsReport> reports = gather_needs(is_draining);
+  needs_.allow_stage_end();
+  if (!is_draining || !std::ranges::all_of(reports, &NeedsReport::is_known)) return;
+  const bool may_release = choose_drain_response(reports) == DrainResponse::kRelease;
+  reporter_->publish_release(may_release ? ReleaseState::kGranted : ReleaseState::kPending);
 }
 
 // Throws the failure of the lowest rank that has one. Otherwise it returns the first wait.
 std::string HostRounds::gather_texts(const std::string& own_wait, const Status& own_failure) {
   const RoundText own{own_wait, own_failure.code(), own_failure.message()};
-  const std::vector<std::byte> texts =
-      gather_bytes(own_wait.empty() && own_failure.ok() ? std::vector<std::byte>() : encode_fields(own));
   std::string wait;
-  for (FieldReader reader(texts); !reader.get_remaining_bytes().empty();) {
-    RoundText text;
-    if (!reader.read(text)) throw std::runtime_error("the ranks run different versions of the library");
+  for (RoundText& text : gather_values(own_wait.empty() && own_failure.ok() ? std::nullopt : std::optional(own))) {
     if (text.failure_code != StatusCode::kOk) throw AgreedError(text.failure_code, text.failure_message);
     if (wait.empty()) wait = std::move(text.wait);
   }

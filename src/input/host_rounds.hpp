@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "context/loop_reporter.hpp"
 #include "input/copy_client.hpp"
 #include "input/stage_needs.hpp"
@@ -66,8 +67,18 @@ class HostRounds {
 
   // The next ones are for the communicator's thread.
   [[nodiscard]] Communicator& get_communicator() const noexcept { return communicator_; }
-  // Collective. Returns the concatenation of all ranks' `bytes`, in rank order.
-  std::vector<std::byte> gather_bytes(Bytes bytes) { return group_->all_gather_bytes(bytes, {}); }
+  // Collective. Returns the values of the ranks that have one, in rank order.
+  template <typename Value>
+  std::vector<Value> gather_values(const std::optional<Value>& own) {
+    const std::vector<std::byte> bytes =
+        group_->all_gather_bytes(own ? encode_fields(*own) : std::vector<std::byte>(), {});
+    std::vector<Value> values;
+    for (FieldReader reader(bytes); !reader.get_remaining_bytes().empty();) {
+      if (!reader.read(values.emplace_back()))
+        throw std::runtime_error("the ranks run different versions of the library");
+    }
+    return values;
+  }
   // Collective. Returns true if any rank `is_busy`. Throws Error if a call fails.
   bool run_round(bool is_busy = false);
   // True if the next round will throw, because of a request to this rank.
@@ -112,7 +123,9 @@ class HostRounds {
   };
 
   std::string gather_texts(const std::string& own_wait, const Status& own_failure);
+  std::vector<NeedsReport> gather_needs(bool is_draining);
   void respond_to_drain();
+  void respond_to_release_request();
   void show_wait(const std::string& description);
   void show_progress(const RoundValue& value) const;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/field_codec.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
 #include "storage/boot_hash.hpp"
@@ -36,18 +35,6 @@ Priority choose_priority(const Candidacy& own, const detail::Lane& lane) {
   return lane.get_geometry().rank_index == 1 ? Priority::kSecondRankOfLane : Priority::kNone;
 }
 
-// In rank order.
-std::vector<Candidate> gather_candidates(HostRounds& rounds, const Candidate& own, bool is_included) {
-  const std::vector<std::byte> bytes = rounds.gather_bytes(is_included ? encode_fields(own) : std::vector<std::byte>());
-  std::vector<Candidate> candidates;
-  for (FieldReader reader(bytes); !reader.get_remaining_bytes().empty();) {
-    if (!reader.read(candidates.emplace_back())) {
-      throw std::runtime_error("the ranks run different versions of the library");
-    }
-  }
-  return candidates;
-}
-
 }  // namespace
 
 Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::function<ServerAddress()>& start_server) {
@@ -70,7 +57,7 @@ Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::func
                           own.has_sets};
   if (own.was_leader && needs_servers) own_candidate.server = start_server();
   std::vector<Candidate> candidates =
-      gather_candidates(rounds, own_candidate, own_candidate.priority != Priority::kNone);
+      rounds.gather_values(own_candidate.priority != Priority::kNone ? std::optional(own_candidate) : std::nullopt);
   for (const Candidate& candidate : candidates) {
     if (layout.rank_runs.empty() || layout.rank_runs.back().host_index != candidate.host_index) {
       layout.rank_runs.push_back({candidate.rank, candidate.host_index});
@@ -99,7 +86,7 @@ Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::func
   if (needs_servers && std::ranges::any_of(layout.leaders, lacks_server)) {
     const bool is_new_leader = layout.is_leader && !own_candidate.server;
     if (is_new_leader) own_candidate.server = start_server();
-    for (const Candidate& leader : gather_candidates(rounds, own_candidate, is_new_leader)) {
+    for (const Candidate& leader : rounds.gather_values(is_new_leader ? std::optional(own_candidate) : std::nullopt)) {
       layout.leaders.at(leader.host_index).server = leader.server.value_or(ServerAddress());
     }
   }

@@ -62,11 +62,24 @@ void StageNeeds::set_handed_over_host_count(int host_count) {
   report_.handed_over_host_count = host_count;
 }
 
-NeedsReport StageNeeds::make_report(bool is_draining) const {
+NeedsReport StageNeeds::make_report(bool is_draining) {
   const std::scoped_lock lock(mutex_);
+  may_stage_end_ = !report_.is_known;
   NeedsReport report = report_;
   report.is_draining = is_draining;
   return report;
+}
+
+void StageNeeds::end_stage(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  stage_end_allowed_.wait(lock, stop_token, [this] { return may_stage_end_; });
+  report_.is_known = false;
+}
+
+void StageNeeds::allow_stage_end() {
+  const std::scoped_lock lock(mutex_);
+  may_stage_end_ = true;
+  stage_end_allowed_.notify_all();
 }
 
 DrainResponse choose_drain_response(std::span<const NeedsReport> reports) {

@@ -2,9 +2,11 @@
 // number of machines. The stages of one run_on_leaders share it, because a later one may read an earlier one's files.
 #pragma once
 
+#include <condition_variable>
 #include <cstdint>
 #include <mutex>
 #include <span>
+#include <stop_token>
 #include <tuple>
 #include <vector>
 
@@ -45,10 +47,16 @@ class StageNeeds {
   void add_task_list(NeedsReport::TaskList task_list);
   void require_machines(std::size_t machine_count);
   void set_handed_over_host_count(int host_count);
-  [[nodiscard]] NeedsReport make_report(bool is_draining) const;
+  [[nodiscard]] NeedsReport make_report(bool is_draining);
+  // Before the program gains or removes data sets. After a report of known needs it waits for allow_stage_end() or
+  // `stop_token`, so all leaders that answer a drain have the same sets. The needs are then unknown.
+  void end_stage(const std::stop_token& stop_token);
+  void allow_stage_end();
 
  private:
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
+  std::condition_variable_any stage_end_allowed_;
+  bool may_stage_end_ = true;
   NeedsReport report_;
 };
 

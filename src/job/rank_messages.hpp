@@ -98,6 +98,8 @@ using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNot
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 // In a reply to the Hello, whose packet carries a descriptor for kill_on_hangup.
 inline constexpr std::uint64_t kHangupPipeRequest = UINT64_MAX;
+// In a reply to the Hello, whose packet carries the descriptors of a SharedSetRegistry.
+inline constexpr std::uint64_t kSetRegistryRequest = UINT64_MAX - 1;
 inline constexpr int kNoCore = -1;
 
 // On success the packet carries the shared memory and, if there are several endpoints, the endpoint's socket.

@@ -111,7 +111,8 @@ class Launcher {
       options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
                               : agent::RendezvousAddresses{};
   std::uint64_t launcher_id_ = generate_random_id() | 1U;
-  std::optional<StateFile> state_file_;  // Only with --nodes.
+  std::optional<StateFile> state_file_;  // Only with --nodes, as is the next.
+  std::optional<job::SharedSetRegistry> set_registry_;
   std::vector<agent::HostMemory> memories_ =
       agent::HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<agent::JobStatus> job_status_ = agent::JobStatus::create();
@@ -140,7 +141,10 @@ Launcher::Launcher(job::LaunchOptions options, agent::RankCommand command, agent
   if (options_.node_count > 0) {
     state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
     CompletedJobs(state_file_->get_path(), options_).check_job_is_new();
-    memories_.front().store_state(encode_fields(state_file_->load_state()));
+    const protocol::DurableState state = state_file_->load_state();
+    memories_.front().store_state(encode_fields(state));
+    set_registry_.emplace(state_file_->get_set_registry_path(),
+                          [&](std::uint64_t job_id) { return state.find_ended_job(job_id) != nullptr; });
   }
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = agent::listen_for_metrics(options_.metrics_address);
@@ -272,7 +276,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
-       .subgroup_set_flag = &memories_[index].get_subgroup_set_flag(),
+       .set_registry = set_registry_ ? &*set_registry_ : nullptr,
        .launch_command = command_.arguments},
       command_,
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});

@@ -167,7 +167,7 @@ void remove_file_if_expired(const fs::path& lock_path) {
     const std::optional<StoredState> stored = read_state_file(path).stored;
     if (!stored || stored->state.membership) return;
   }
-  for (const char* extension : {"tmp", "completed", "outputs", "state", "lock"})
+  for (const char* extension : {"tmp", "completed", "outputs", "sets", "state", "lock"})
     fs::remove(replace_extension(lock_path, extension));
 }
 
@@ -261,6 +261,10 @@ protocol::DurableState StateFile::load_state() const {
   if (is_copy || !lock_.is_open() || stored->lock_file_id != read_lock_file_id(lock_, stored->file_id, path_))
     stored->state.revoke_votes();
   return std::move(stored->state);
+}
+
+fs::path StateFile::get_set_registry_path() const {
+  return lock_.is_open() ? replace_extension(path_, "sets") : fs::path();
 }
 
 bool StateFile::store_state(Bytes encoded_state) {

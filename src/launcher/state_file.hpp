@@ -28,6 +28,8 @@ class StateFile {
   bool store_state(Bytes encoded_state);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  // Empty if the directory is unusable.
+  [[nodiscard]] std::filesystem::path get_set_registry_path() const;
 
  private:
   void lock_free_file(const std::string& path_prefix, const job::LaunchOptions& options);

@@ -72,6 +72,10 @@ void CommunicatorState::attach() {
     }
     epoch_ = std::move(epoch);
     loop_state_.host_set_id = epoch_->get_region().get_settings().host_set_id;
+    loop_state_.set_registry = session_->get_set_registry();
+    if (loop_state_.set_registry && spec_.id == 0) {
+      loop_state_.set_registry->select_job(epoch_->get_region().get_settings().job_id, loop_state_.host_set_id);
+    }
     loop_state_.has_unrequested_placement = epoch_->get_region().get_settings().has_unrequested_placement;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.

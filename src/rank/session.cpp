@@ -13,6 +13,7 @@
 #include "base/field_codec.hpp"
 #include "job/command_identity.hpp"
 #include "job/rank_messages.hpp"
+#include "job/shared_set_registry.hpp"
 #include "rank/agent_connection.hpp"
 #include "system/clock.hpp"
 #include "system/hangup_pipe.hpp"
@@ -49,6 +50,10 @@ class AgentSession final : public Session {
   void declare_job_complete() noexcept override;
   StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) override;
   std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) override;
+  std::shared_ptr<SetRegistry> get_set_registry() override {
+    const std::scoped_lock lock(mutex_);
+    return set_registry_;
+  }
   void close(std::uint64_t communicator_id) noexcept override { send_notice(job::CloseNotice{communicator_id}); }
 
  private:
@@ -88,6 +93,7 @@ class AgentSession final : public Session {
   bool has_reader_ = false;  // One waiting thread reads the socket for all.
   std::map<std::uint64_t, Reply> replies_;
   std::optional<job::AttachReply> connection_error_;
+  std::shared_ptr<SetRegistry> set_registry_;
 };
 
 AgentSession::AgentSession(const ConnectOptions& options)
@@ -234,6 +240,14 @@ void AgentSession::store_reply(Packet packet) {
       kill_on_hangup(packet.descriptors.front());
     } catch (const Error& error) {
       connection_error_ = {.code = error.status().code(), .message = error.status().message()};
+    }
+  } else if (reply.request_id == job::kSetRegistryRequest) {
+    if (!packet.descriptors.empty()) {
+      set_registry_ = std::make_shared<job::SharedSetRegistry>(std::move(packet.descriptors));
+    } else {
+      connection_error_ = {
+          .code = StatusCode::kResourceExhausted,
+          .message = "cannot receive the descriptors of this host's list of data sets; raise ulimit -n"};
     }
   } else {
     replies_[reply.request_id] = {reply, std::move(packet.descriptors)};

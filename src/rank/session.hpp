@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "context/committed_output.hpp"
 #include "context/relocation.hpp"
+#include "context/set_registry.hpp"
 #include "rankscan/options.hpp"
 #include "rankscan/status.hpp"
 #include "system/file_descriptor.hpp"
@@ -59,6 +60,9 @@ class Session {
 
   // See LoopState::query_disk_id.
   virtual std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) = 0;
+
+  // After the first attachment. Null unless the launcher has --nodes.
+  [[nodiscard]] virtual std::shared_ptr<SetRegistry> get_set_registry() { return nullptr; }
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;

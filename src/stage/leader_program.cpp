@@ -162,6 +162,8 @@ std::vector<std::byte> LeaderProgram::run_attempt(const LeaderContext& context) 
   context.send_backup(encode_fields(needs_backups(context) ? Backup{0, records_} : Backup()));
   while (true) {
     share_records(context);
+    context.rounds.get_needs().end_stage(context.group.get_stop_token());
+    context.group.throw_if_cancelled();
     resume_function(context.layout->own_host.resources);
     if (!function_failure_.ok()) throw input::AgreedError(function_failure_);
     check_same_stage(context);

@@ -146,7 +146,10 @@ class SetOpener {
     state_->assign_set_id(set_id);
     state_->select_committed_files(*record);
     const input::PartitionSet missing = locate_copies(context, record);
-    if (missing.get_ranges().empty()) return SetResult{set_id, *record};
+    if (missing.get_ranges().empty()) {
+      context.network.register_set(context, *state_, *record);
+      return SetResult{set_id, *record};
+    }
     if (!options_.waits_for_partitions) return {};
     const bool has_absent_hosts = context.layout->own_host.resources.has_absent_hosts;
     const std::string description = fmt::format(
@@ -154,6 +157,7 @@ class SetOpener {
         missing.get_hull().begin, directory_.native(),
         missing.count_steps() > 1 ? fmt::format(", and {} more are missing", missing.count_steps() - 1) : "");
     if (!has_absent_hosts) throw input::AgreedError(StatusCode::kUnavailable, description);
+    context.network.register_set(context, *state_, *record);
     context.network.remember_set(*state_, record);
     context.wait_for_recovery(description, wait_deadline_);
   }

@@ -95,8 +95,11 @@ class StageRunner {
 
   // Returns false if the ranks must recover for a drain.
   bool try_attempt() {
-    const ScopedLoopSignal signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kRecoverable);
-    const ScopedLoopSignal stage_signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kInStage);
+    const detail::LoopState& state = detail::get_loop_state(communicator_);
+    // The epoch of a subgroup continues after a release, which covers only the stage that has stated it.
+    if (state.is_subgroup) state.reporter->publish_release(ReleaseState::kUnknown);
+    const ScopedLoopSignal signal(state.reporter, LoopSignal::kRecoverable);
+    const ScopedLoopSignal stage_signal(state.reporter, LoopSignal::kInStage);
     rounds_.begin_attempt();
     is_in_attempt_ = true;
     try {

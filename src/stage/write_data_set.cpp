@@ -68,6 +68,7 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   const auto run_attempt = [&](const input::LeaderContext& context) {
     input::SetRecord record = *builder->build_set(context);
     record.copy_count = options.copy_count;  // The job may gain machines.
+    context.network.register_set(context, *state, record);
     builder->report_statistics();
     return encode_fields(stage::SetResult{state->get_options().set_id, std::move(record)});
   };

@@ -28,12 +28,10 @@ The tests are `DrainAfterRestart.*` and `SubgroupDrain.*`.
 - Listing a received set in the epoch's placements: its leader does not serve it after the inspection.
 - Adding a received set to the `SetHistory`: its leader misses the removal, and would contradict the others.
 
-## What remains
+## What remained
 
-- If all leaders restart without a stage or a loop in between, and the job then writes another set, the release covers
-  only that set (`KnownIssueDrain.ALaterSetDoesNotHideOneThatAllRanksHaveForgotten`).
-- A restarted launcher does not know that its host has had a subgroup's set
-  (`KnownIssueDrain.ARestartedLauncherKnowsOfASubgroupsSet`).
+A later set hid one that all ranks had forgotten, and a restarted launcher did not know of a subgroup's set.
+[The host's registry](drain-relied-on-the-ranks-memory.md) has fixed both, and has replaced the flags above.
 
 ## Cost
 

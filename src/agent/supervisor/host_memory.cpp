@@ -21,7 +21,6 @@ struct HostMemory::Header {
   std::atomic<int> open_pipe_count;
   std::atomic<bool> is_declared_complete;
   std::atomic<bool> are_ranks_signalled;
-  std::atomic<bool> has_subgroup_data_sets;
 };
 
 // With a lesser alignment, Clang would call libatomic.
@@ -137,8 +136,6 @@ std::set<pid_t> HostMemory::list_connected_processes() const {
 }
 
 std::atomic<bool>& HostMemory::get_signal_flag() const { return get_header().are_ranks_signalled; }
-
-std::atomic<bool>& HostMemory::get_subgroup_set_flag() const { return get_header().has_subgroup_data_sets; }
 
 std::atomic<int>& HostMemory::get_open_pipe_count() const { return get_header().open_pipe_count; }
 

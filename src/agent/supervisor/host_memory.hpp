@@ -51,8 +51,6 @@ class HostMemory {
   [[nodiscard]] std::atomic<bool>& get_completion_flag() const;
   // Set while the ranks may have received a termination signal, so that exit status 0 does not mean success.
   [[nodiscard]] std::atomic<bool>& get_signal_flag() const;
-  // Set once a rank of this host has had a data set of a subgroup.
-  [[nodiscard]] std::atomic<bool>& get_subgroup_set_flag() const;
 
  private:
   struct Header;

@@ -328,6 +328,7 @@ void AgentCore::on_tick(Nanoseconds now) {
 }
 
 void AgentCore::apply_policy(Nanoseconds now) {
+  tracker_.forget_subgroups();
   for (const auto& [id, communicator] : communicators_) {
     if (id != 0) tracker_.observe_communicator(id, *communicator);
   }

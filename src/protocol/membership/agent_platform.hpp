@@ -63,6 +63,8 @@ class EpochDriver {
   [[nodiscard]] virtual bool is_action_polled() const { return false; }
   // A rank of this host raises `signal`.
   [[nodiscard]] virtual bool has_loop_signal(LoopSignal /*signal*/) const { return false; }
+  // Asks the stages of a subgroup whether they can finish without this host.
+  virtual void request_release() {}
   [[nodiscard]] virtual HostRelease get_release() const { return {}; }
 
   // The indexes of this host's peers in short calls, and in the latest steps.

@@ -1,12 +1,12 @@
 // The parameters and timers of one host's part in the formation of one communicator.
 #pragma once
 
-#include <atomic>
 #include <bit>
 #include <functional>
 #include <memory>
 
 #include "base/backoff_timer.hpp"
+#include "context/set_registry.hpp"
 #include "protocol/membership/durable_state.hpp"
 
 namespace rankscan::protocol {
@@ -44,8 +44,7 @@ struct FormationOptions {
   std::function<std::optional<bool>(const DurableState&)> store_state;
   // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
   std::function<std::optional<bool>(bool should_wait)> finish_store;
-  // Null, or a flag that outlives the agent: a rank of this host has had a data set of a subgroup.
-  std::atomic<bool>* subgroup_set_flag = nullptr;
+  SetRegistry* set_registry = nullptr;  // It may be null.
   // Begins to find out which of these disks of the host are gone. It abandons any earlier check.
   std::function<void(Nanoseconds now, std::vector<std::uint64_t> disk_ids)> begin_disk_check;
   // Returns those disks, once, or nullopt while the check runs.

@@ -80,9 +80,9 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
 
 // After a timeout in one communicator, the broken link may be one that only another one needs, even for its formation.
 void ConditionTracker::observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator) {
-  const EpochDriver* const epoch = communicator.get_epoch();
+  EpochDriver* const epoch = communicator.get_epoch();
   has_had_subgroup_ |= condition_.is_draining && communicator_id != 0 && epoch != nullptr && !epoch->get_decision();
-  if (communicator_id != 0 && epoch != nullptr) release_.observe_subgroup(*epoch, condition_.is_draining);
+  if (communicator_id != 0 && epoch != nullptr && condition_.is_draining) release_.observe_subgroup(*epoch);
   const Membership* const membership =
       epoch != nullptr ? communicator.get_epoch_membership() : communicator.get_formation().get_membership().get();
   if (membership == nullptr || membership->get_job_epoch_id() != epoch_id_) return;
@@ -200,6 +200,7 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
     // A stage or a loop that has not begun to answer does so at the start of the next epoch.
     should_fail_epochs_ = condition_.is_draining && condition_.is_in_loop && !release_.should_repeat_request() &&
                           condition_.release.state == ReleaseState::kUnknown &&
+                          !condition_.release.is_held_by_subgroup &&
                           (!epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs));
   } else if (!directive.draining_host_ids.empty()) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);

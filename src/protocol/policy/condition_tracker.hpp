@@ -11,7 +11,7 @@ namespace rankscan::protocol {
 class ConditionTracker {
  public:
   // `options` are those of the job's communicator, and outlive this object.
-  explicit ConditionTracker(const FormationOptions& options) : options_(options), release_(options.subgroup_set_flag) {}
+  explicit ConditionTracker(const FormationOptions& options) : options_(options), release_(options.set_registry) {}
 
   void request_drain(Nanoseconds now);
   void request_stop(Nanoseconds now);
@@ -23,7 +23,8 @@ class ConditionTracker {
   void record_message(const FormationMessage& message, const Formation& job);
   // After on_tick.
   void observe_performance(Nanoseconds now, const JobPerformance& performance, const HostedCommunicator& job);
-  // For each subgroup, before on_tick.
+  void forget_subgroups() { release_.forget_subgroups(); }
+  // For each subgroup, after forget_subgroups and before on_tick.
   void observe_communicator(std::uint64_t communicator_id, const HostedCommunicator& communicator);
   // Before and after each tick of `job`, so that no response has the condition of an earlier membership.
   void on_tick(Nanoseconds now, HostedCommunicator& job);

@@ -81,7 +81,7 @@ struct HostCondition {
   Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
   std::vector<OverdueHost> overdue_hosts;  // See supervise_epoch.
-  bool has_data_sets = false;              // A rank of this agent has had one.
+  bool has_data_sets = false;              // A rank of this agent has had one, or the host's SetRegistry has.
   // These four are of the host's latest epoch. See LoopSignal.
   bool is_in_stage = false;
   bool is_in_loop = false;  // Or in a stage.

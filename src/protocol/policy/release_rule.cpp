@@ -22,6 +22,12 @@ int find_min_copy_count(const PollResult& poll_result) {
 }  // namespace
 
 ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& poll_result, bool has_replaced_host) {
+  ResponseList draining_hosts = poll_result.hosts;
+  std::erase_if(draining_hosts, [](const HostResponse* response) { return !response->state.condition.is_draining; });
+  for (const HostResponse* response : draining_hosts) {
+    const HostRelease& release = response->state.condition.release;
+    if (release.is_held_by_subgroup && release.state != ReleaseState::kWaived) return ReleaseVerdict::kPending;
+  }
   // A program that has made only relocatable calls may be about to open its input. So may one that has not
   // had an epoch, in which it could have made another call.
   const bool may_gain_input = poll_result.get_relocation() == Relocation::kAllowed || placement.epoch_count == 0 ||
@@ -29,10 +35,8 @@ ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& p
   if (!may_gain_input && !is_true_on_any_host(poll_result, &HostCondition::has_data_sets)) {
     return ReleaseVerdict::kGranted;
   }
-  ResponseList draining_hosts = poll_result.hosts;
-  std::erase_if(draining_hosts, [](const HostResponse* response) { return !response->state.condition.is_draining; });
   // Ranks outside stages and loops cannot be asked, so the copies that the latest stage has counted decide.
-  if (!may_gain_input && !is_true_on_any_host(poll_result, &HostCondition::is_in_loop) &&
+  if (!may_gain_input && !has_replaced_host && !is_true_on_any_host(poll_result, &HostCondition::is_in_loop) &&
       find_min_copy_count(poll_result) > std::ssize(draining_hosts)) {
     return ReleaseVerdict::kGranted;
   }
@@ -48,8 +52,12 @@ ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& p
 }
 
 bool can_release_idle_hosts(const PollResult& poll_result) {
+  const bool has_data_sets = is_true_on_any_host(poll_result, &HostCondition::has_data_sets) ||
+                             std::ranges::any_of(poll_result.spares, [](const HostResponse* spare) {
+                               return spare->state.condition.has_data_sets;
+                             });
   return !is_true_on_any_host(poll_result, &HostCondition::needs_idle_hosts) &&
-         (!is_true_on_any_host(poll_result, &HostCondition::has_data_sets) || find_min_copy_count(poll_result) > 0);
+         (!has_data_sets || find_min_copy_count(poll_result) > 0);
 }
 
 }  // namespace rankscan::protocol

@@ -2,10 +2,37 @@
 
 namespace rankscan::protocol {
 
-void ReleaseTracker::observe_subgroup(const EpochDriver& epoch, bool is_draining) {
-  const bool has_data_sets = epoch.has_loop_signal(LoopSignal::kHasDataSets);
-  if (has_data_sets && subgroup_set_flag_ != nullptr) *subgroup_set_flag_ = true;
-  has_subgroup_input_ |= has_data_sets || (is_draining && epoch.has_loop_signal(LoopSignal::kInStage));
+void ReleaseTracker::observe_subgroup(EpochDriver& epoch) {
+  epoch.request_release();
+  if (!epoch.has_loop_signal(LoopSignal::kInStage)) return;
+  const ReleaseState state = epoch.get_release().state;
+  if (state == ReleaseState::kGranted) {
+    if (subgroup_need_ == SubgroupNeed::kPossible) subgroup_need_ = SubgroupNeed::kNone;
+  } else if (epoch.get_decision()) {
+    subgroup_need_ = SubgroupNeed::kFinal;
+  } else {
+    subgroup_need_ =
+        std::max(subgroup_need_, state == ReleaseState::kPending ? SubgroupNeed::kCertain : SubgroupNeed::kPossible);
+    if (subgroup_state_ != ReleaseState::kPending) subgroup_state_ = state;
+  }
+}
+
+// Returns true if the host must keep its ranks.
+bool ReleaseTracker::update_subgroup_need(const HostCondition& condition) {
+  if (subgroup_state_ != ReleaseState::kGranted) return true;
+  if (subgroup_need_ == SubgroupNeed::kNone || subgroup_need_ == SubgroupNeed::kFinal) return false;
+  const bool is_granted = condition.release.state == ReleaseState::kGranted;
+  if (!is_granted && condition.is_epoch_running) return true;
+  subgroup_need_ = is_granted ? SubgroupNeed::kNone : SubgroupNeed::kFinal;
+  return false;
+}
+
+RegistrySummary ReleaseTracker::summarize_sets(const Formation& formation) {
+  if (set_registry_ == nullptr || !formation.get_membership()) return {};
+  if (std::exchange(registry_version_, formation.get_version()) != formation.get_version()) {
+    set_registry_->select_job(formation.get_membership()->job_id, formation.get_membership()->compute_host_set_id());
+  }
+  return set_registry_->summarize_sets();
 }
 
 void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epoch_current, bool has_timed_out,
@@ -19,24 +46,35 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
     condition.is_in_loop = epoch->has_loop_signal(LoopSignal::kSupervised);
     condition.needs_idle_hosts = epoch->has_loop_signal(LoopSignal::kNeedsIdleHosts);
   }
-  condition.release = epoch != nullptr && is_epoch_current ? epoch->get_release() : HostRelease();
+  const RegistrySummary sets = summarize_sets(formation);
+  condition.has_data_sets |= sets.has_sets;
+  HostRelease& release = condition.release;
+  release = epoch != nullptr && is_epoch_current ? epoch->get_release() : HostRelease();
+  // The count of the job's leader covers only the sets that it knows.
+  if (sets.has_sets && is_epoch_current) {
+    release.min_copy_count =
+        release.has_counted_copies ? std::min(release.min_copy_count, sets.min_copy_count) : sets.min_copy_count;
+    release.has_counted_copies = true;
+  }
   if (!condition.is_draining) return;
 
   const bool is_named = std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id);
   is_refused_ |= is_named && directive.action == JobAction::kStop && directive.needs_draining_hosts;
   if (formation.is_spare()) {
     has_idle_wait_expired_ |= is_named && directive.may_need_idle_hosts && has_timed_out;
-    is_unreleased_ |= has_idle_wait_expired_ || has_subgroup_input_;
+    // The counts of the hosts with ranks need not cover an unshared set.
+    is_unreleased_ |=
+        has_idle_wait_expired_ || subgroup_need_ != SubgroupNeed::kNone || (sets.has_unshared_sets && !has_had_ranks_);
     return;
   }
   has_had_ranks_ |= formation.is_member();
-  ReleaseState& state = condition.release.state;
+  release.is_held_by_subgroup = update_subgroup_need(condition);
+  ReleaseState& state = release.state;
   is_awaited_ |= is_named && directive.is_release_pending;
   should_repeat_request_ |= is_awaited_ && !condition.is_epoch_running && condition.is_in_loop;
   if (state != ReleaseState::kUnknown) was_needed_ = state != ReleaseState::kGranted;
-  if (state == ReleaseState::kGranted)
-    are_data_sets_ignored_ = condition.has_data_sets && condition.release.ignores_data_sets;
-  if (state == ReleaseState::kRefused || (was_needed_ && has_timed_out)) {
+  const bool is_needed = was_needed_ || subgroup_state_ == ReleaseState::kPending;
+  if (state == ReleaseState::kRefused || (is_needed && has_timed_out)) {
     is_refused_ |= !std::exchange(condition.is_stop_requested, true);
   } else if (has_timed_out && is_awaited_ && (directive.is_release_pending || is_unreleased_)) {
     state = ReleaseState::kWaived;
@@ -44,7 +82,7 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
   // The value of the last tick with ranks counts, whether the host loses them to the drain, an eviction or a takeover.
   const bool is_moving = is_named && directive.action == JobAction::kDrain && !directive.is_release_pending;
   const bool needs_release = is_awaited_ || condition.has_data_sets || condition.is_in_stage;
-  is_unreleased_ = has_subgroup_input_ || are_data_sets_ignored_ || state == ReleaseState::kWaived ||
+  is_unreleased_ = release.is_held_by_subgroup || state == ReleaseState::kWaived ||
                    (needs_release && !is_moving && (state != ReleaseState::kGranted || directive.is_release_pending));
 }
 

@@ -2,20 +2,19 @@
 // derives whether the job may still need this host's disk. A state machine without I/O or clocks.
 #pragma once
 
-#include <atomic>
-
+#include "context/set_registry.hpp"
 #include "protocol/membership/hosted_communicator.hpp"
 
 namespace rankscan::protocol {
 
 class ReleaseTracker {
  public:
-  // See FormationOptions::subgroup_set_flag.
-  explicit ReleaseTracker(std::atomic<bool>* subgroup_set_flag)
-      : subgroup_set_flag_(subgroup_set_flag),
-        has_subgroup_input_(subgroup_set_flag != nullptr && *subgroup_set_flag) {}
+  // `set_registry` may be null.
+  explicit ReleaseTracker(SetRegistry* set_registry) : set_registry_(set_registry) {}
 
-  void observe_subgroup(const EpochDriver& epoch, bool is_draining);
+  void forget_subgroups() { subgroup_state_ = ReleaseState::kGranted; }
+  // While the host drains.
+  void observe_subgroup(EpochDriver& epoch);
   // The host leaves without ranks. `is_acknowledged` is true if a majority has had its request.
   void record_departure(bool is_acknowledged) { is_unreleased_ |= !is_acknowledged && !has_had_ranks_; }
   // Sets the fields of `condition` that describe the job's data, and requests a stop if the job cannot do without this
@@ -35,13 +34,25 @@ class ReleaseTracker {
   [[nodiscard]] bool is_unreleased() const { return is_unreleased_; }
 
  private:
-  std::atomic<bool>* subgroup_set_flag_;
-  // A subgroup's data set, or the files of its stage. The statement of the job's communicator does not cover them.
-  bool has_subgroup_input_;
-  bool are_data_sets_ignored_ = false;  // By the latest release: all ranks that knew of this host's sets have died.
-  bool has_had_ranks_ = false;          // During the drain.
-  bool is_awaited_ = false;             // A coordinator has waited for this host's release.
-  bool was_needed_ = false;             // By the latest statement of any epoch.
+  // A recovery repeats a subgroup's stage from the latest mark, so a stage that has ended may need its files again.
+  // Only a later stage or loop of the job proves that the program has passed it.
+  enum class SubgroupNeed : std::uint8_t {
+    kNone,
+    kPossible,  // The latest stage has not answered.
+    kCertain,   // A stage has had a task that only draining hosts can run.
+    kFinal,     // The epoch has failed in one of those states, so no statement releases this host.
+  };
+
+  bool update_subgroup_need(const HostCondition& condition);
+  RegistrySummary summarize_sets(const Formation& formation);
+
+  SetRegistry* set_registry_;
+  MembershipVersion registry_version_;                    // Of the membership that `set_registry_` refers to.
+  ReleaseState subgroup_state_ = ReleaseState::kGranted;  // Of the running stages. kPending overrides kUnknown.
+  SubgroupNeed subgroup_need_ = SubgroupNeed::kNone;
+  bool has_had_ranks_ = false;  // During the drain.
+  bool is_awaited_ = false;     // A coordinator has waited for this host's release.
+  bool was_needed_ = false;     // By the latest statement of any epoch.
   bool should_repeat_request_ = false;
   bool has_idle_wait_expired_ = false;
   bool is_refused_ = false;

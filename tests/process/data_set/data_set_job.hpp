@@ -50,12 +50,14 @@ class DataSetJob : public testing::Test {
         make_rankscan_command("run " + options + " --", {get_program_path(program_)}), make_environment(0));
   }
 
+  [[nodiscard]] std::string get_rendezvous() const { return make_rendezvous(9000 + 100 * job_count_); }
+
   // A host beyond the job's count has added_host_role_.
   void start_host(int host) {
     const std::string role = host < host_count_ ? fmt::format("--node-rank {}", host) : added_host_role_;
     const std::string words =
         fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 {} {}", 2 * host_count_, host_count_,
-                    role, make_rendezvous(9000 + 100 * job_count_), timeout_options_, options_);
+                    role, get_rendezvous(), timeout_options_, options_);
     std::vector<std::string> command = make_rankscan_command(
         words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--", get_program_path(program_)});
     command.insert(command.begin(), wrappers_[host].begin(), wrappers_[host].end());

@@ -1,6 +1,4 @@
 // A drain after a restart of the processes that knew of a data set, and a drain during a subgroup's stage.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "data_set/data_set_job.hpp"
@@ -55,6 +53,13 @@ class DrainAfterRestart : public DataSetJob {
     wait_for_new_ranks(host);
   }
 
+  void restart_launcher(int host) {
+    ended_processes_.merge(list_rank_processes(host));
+    kill_host(host);
+    start_host(host);
+    wait_for_new_ranks(host);
+  }
+
   ProcessResult drain_host(int host) {
     ::kill(hosts_.at(host)->get_pid(), SIGTERM);
     return wait_for_host(host);
@@ -66,6 +71,7 @@ class DrainAfterRestart : public DataSetJob {
     EXPECT_THAT(result.standard_error, testing::HasSubstr("has drained"));
     std::filesystem::remove_all(get_directory(host).parent_path());
     open_gate();
+    create_file("end");
     wait_for_job(0);
   }
 
@@ -91,12 +97,30 @@ TEST_F(DrainAfterRestart, TheOnlyCopyIsHandedOverAfterEachLeaderHasRestarted) {
 }
 
 // The leaders share their sets only in a stage or a loop.
-TEST_F(DrainAfterRestart, RanksThatKnowOfNoSetDoNotReleaseAHostThatHasHadOne) {
+TEST_F(DrainAfterRestart, ASetThatAllRanksHaveForgottenIsHandedOver) {
   ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
   for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
   create_file("stages");
   wait_for_runs("stage", 1);
-  expect_unreleased_drain(2);
+  finish_without_host(2);
+}
+
+TEST_F(DrainAfterRestart, ALaterSetDoesNotHideOneThatAllRanksHaveForgotten) {
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
+  for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
+  create_file("later set");
+  create_file("stages");
+  wait_for_runs("stage", 1);
+  finish_without_host(2);
+}
+
+TEST_F(DrainAfterRestart, ASetIsHandedOverAfterEachLauncherHasRestarted) {
+  timeout_options_ = "--takeover-after 20s --evict-slow-hosts never --recover-timeout 40s";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
+  for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_launcher(host));
+  create_file("stages");
+  wait_for_runs("stage", 1);
+  finish_without_host(2);
 }
 
 TEST_F(DrainAfterRestart, AnUnusedSpareDrains) {
@@ -107,7 +131,17 @@ TEST_F(DrainAfterRestart, AnUnusedSpareDrains) {
   finish_without_host(kHostCount);
 }
 
+// Ranks that make only plain calls cannot hand the set over, so the drain ends at its time limit.
+TEST_F(DrainAfterRestart, ARestartedLauncherKnowsOfASubgroupsSet) {
+  settings_["SUBGROUP"] = "1";
+  timeout_options_ = "--takeover-after 20s --recover-timeout 40s --grace-period 5s";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
+  ASSERT_NO_FATAL_FAILURE(restart_launcher(2));
+  expect_unreleased_drain(2);
+}
+
 TEST_F(DrainAfterRestart, ARestartedAgentKnowsOfASubgroupsSet) {
+  options_ = "--grace-period 5s";
   settings_["SUBGROUP"] = "1";
   ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
   ASSERT_NO_FATAL_FAILURE(restart_agent(2));
@@ -116,7 +150,7 @@ TEST_F(DrainAfterRestart, ARestartedAgentKnowsOfASubgroupsSet) {
 
 TEST_F(DrainAfterRestart, AHostThatHasLostItsRanksKnowsOfASubgroupsSet) {
   settings_["SUBGROUP"] = "1";
-  timeout_options_ = "--timeout 1s --takeover-after 1s";
+  timeout_options_ = "--timeout 1s --takeover-after 1s --grace-period 5s";
   ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
   signal_host(2, SIGSTOP);
   wait_for_message(0, "takeover");
@@ -125,39 +159,76 @@ TEST_F(DrainAfterRestart, AHostThatHasLostItsRanksKnowsOfASubgroupsSet) {
   expect_unreleased_drain(2);
 }
 
-using SubgroupDrain = DrainAfterRestart;
+using DrainBetweenStages = DrainAfterRestart;
 
-TEST_F(SubgroupDrain, ARunningStageOfASubgroupPreventsARelease) {
-  settings_["WORK"] = "subgroup";
-  start_job(kHostCount);
-  ASSERT_TRUE(wait_until([&] { return std::ranges::count(list_runs("subgroup"), 2, &TaskRun::host) != 0; }));
+TEST_F(DrainBetweenStages, AllLeadersHandOverTheSameSets) {
+  settings_ = {{"COPIES", "1"}, {"WORK", "leaders"}};
+  start_job(7);
+  wait_for_runs("chain", 1);
+  for (const int host : {6, 5}) ASSERT_EQ(drain_host(host).exit_status, kDrainedStatus);
+  finish_without_host(4);
+}
+
+class SubgroupDrain : public DrainAfterRestart {
+ protected:
+  void start_subgroup_stage(int host) {
+    settings_["WORK"] = "subgroup";
+    start_job(kHostCount);
+    ASSERT_TRUE(wait_until([&] { return std::ranges::count(list_runs("subgroup"), host, &TaskRun::host) != 0; }));
+  }
+
+  void open_gate_during_drain(int host) {
+    ::kill(hosts_.at(host)->get_pid(), SIGTERM);
+    const std::string command = fmt::format("status --json --rendezvous {} --key-file {}", get_rendezvous(), key_file_);
+    ASSERT_TRUE(wait_until([&] {
+      const ProcessResult result = run_rankscan(command);
+      return result.exit_status == 0 && !nlohmann::json::parse(result.standard_output).at("draining_hosts").empty();
+    }));
+    open_gate();
+  }
+};
+
+TEST_F(SubgroupDrain, AStageOfTheJobHandsOverASubgroupsSet) {
+  settings_["SUBGROUP"] = "1";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "stage"));
+  finish_without_host(2);
+}
+
+TEST_F(SubgroupDrain, ASubgroupsSetWithAnotherCopyNeedsNoStage) {
+  settings_["SUBGROUP"] = "1";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(2, "plain calls"));
+  finish_without_host(2);
+}
+
+TEST_F(SubgroupDrain, ARunningStageReleasesAHostThatNoTaskNeeds) {
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_stage(2));
+  finish_without_host(2);
+}
+
+// After an earlier move, no host could run the remaining tasks.
+TEST_F(SubgroupDrain, AHostFirstFinishesTheStageThatNeedsItsFiles) {
+  settings_["FILE_HOST"] = "2";
+  create_file("stages");
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_stage(2));
+  ASSERT_NO_FATAL_FAILURE(open_gate_during_drain(2));
+  finish_without_host(2);
+}
+
+// The library cannot tell whether the program has set a mark since, or will repeat that stage.
+TEST_F(SubgroupDrain, OnlyAStageOfTheJobReleasesAHostWhoseFilesWereNeeded) {
+  settings_["FILE_HOST"] = "2";
+  options_ = "--grace-period 8s";
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_stage(2));
+  ASSERT_NO_FATAL_FAILURE(open_gate_during_drain(2));
   expect_unreleased_drain(2);
 }
 
-using KnownIssueDrain = DrainAfterRestart;
-
-// Only the launcher's memory records that the host has had such a set.
-TEST_F(KnownIssueDrain, ARestartedLauncherKnowsOfASubgroupsSet) {
-  settings_["SUBGROUP"] = "1";
-  timeout_options_ = "--takeover-after 20s --recover-timeout 40s";
-  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
-  ended_processes_.merge(list_rank_processes(2));
-  kill_host(2);
-  start_host(2);
-  ASSERT_NO_FATAL_FAILURE(wait_for_new_ranks(2));
-  const int exit_status = drain_host(2).exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "Which is: 143");
-}
-
-// The release then covers only the later set.
-TEST_F(KnownIssueDrain, ALaterSetDoesNotHideOneThatAllRanksHaveForgotten) {
-  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
-  for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
-  create_file("later set");
-  create_file("stages");
-  wait_for_runs("stage", 1);
-  const int exit_status = drain_host(2).exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "Which is: 143");
+TEST_F(SubgroupDrain, TheJobStopsIfTheStageNeedsTheFilesForLongerThanTheGracePeriodAllows) {
+  settings_["FILE_HOST"] = "2";
+  options_ = "--grace-period 5s";
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_stage(2));
+  expect_unreleased_drain(2);
+  wait_for_job(kDrainedStatus);
 }
 
 }  // namespace

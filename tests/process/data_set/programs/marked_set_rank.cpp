@@ -4,7 +4,10 @@
 // Its settings are the environment variables SET_NAME:
 // - COPIES: The set's copy count.
 // - SUBGROUP: A subgroup of all ranks writes the set.
-// - WORK: "stage" runs a stage in each iteration, and "subgroup" runs one on a subgroup until the gate opens.
+// - WORK: "stage" runs a stage in each iteration, and "subgroup" runs one on a subgroup until the gate opens. Plain
+//   calls follow it until the file "end" exists.
+//   "leaders" runs a chain of temporary sets in run_on_leaders until the gate opens.
+// - FILE_HOST: Only this host can run the tasks of that subgroup.
 // The file "stages" has the effect of WORK=stage. With the file "later set", the first such stage follows a second set.
 #include <unistd.h>
 
@@ -15,6 +18,7 @@
 #include <fstream>
 #include <thread>
 
+#include "process/data_set/programs/settings.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace {
@@ -23,14 +27,10 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using rankscan::Communicator;
 using rankscan::TaskContext;
+using rankscan::test::get_text;
 using Bytes = std::vector<std::byte>;
 
 constexpr std::uint64_t kPartitionCount = 13;
-
-std::string get_text(const std::string& name) {
-  const char* const text = std::getenv(("SET_" + name).c_str());
-  return text != nullptr ? text : "";
-}
 
 int count_control_files(const std::string& name) { return fs::exists(get_text("CONTROL") + "/" + name) ? 1 : 0; }
 
@@ -45,17 +45,22 @@ std::vector<rankscan::Task> list_tasks() {
   return tasks;
 }
 
-void write_set(Communicator& communicator, const std::string& suffix = "") {
+rankscan::DataSetOptions make_set_options(const std::string& suffix) {
   rankscan::DataSetOptions options{{.stage = "write" + suffix, .thread_count = 1}};
   options.directory = get_text("DIRECTORY") + suffix;
   options.step_count = 1;
   options.partition_count = kPartitionCount;
   options.copy_count = std::stoi(get_text("COPIES"));
-  const auto write_partition = [](rankscan::DataSetWriter& writer) {
-    const std::uint64_t partition = writer.get_context().task_index;
-    writer.append_record(0, partition, partition);
-  };
-  write_data_set(communicator, list_tasks(), write_partition, options);
+  return options;
+}
+
+void write_partition(rankscan::DataSetWriter& writer) {
+  const std::uint64_t partition = writer.get_context().task_index;
+  writer.append_record(0, partition, partition);
+}
+
+void write_set(Communicator& communicator, const std::string& suffix = "") {
+  write_data_set(communicator, list_tasks(), write_partition, make_set_options(suffix));
 }
 
 void write_later_set(Communicator& job) {
@@ -83,7 +88,46 @@ void run_subgroup_stage(Communicator& job) {
     while (count_control_files("gate") == 0 && !context.stop_token.stop_requested()) std::this_thread::sleep_for(5ms);
     return Bytes();
   };
-  run_tasks(subgroup, list_tasks(), wait_for_gate, {.stage = "subgroup", .thread_count = 1});
+  const auto get_locality = [](std::size_t /*task_index*/) {
+    const bool has_file = get_text("FILE_HOST").empty() || get_text("FILE_HOST") == get_text("HOST");
+    return has_file ? rankscan::TaskLocality::kAvailable : rankscan::TaskLocality::kUnavailable;
+  };
+  run_tasks(subgroup, list_tasks(), wait_for_gate,
+            {.stage = "subgroup", .get_locality = get_locality, .thread_count = 1});
+}
+
+// Each set removes its predecessor, so the leaders have different sets while only some have left a stage.
+rankscan::LeaderResult write_chain_of_sets(Communicator& job) {
+  std::optional<rankscan::DataSet> previous;
+  for (int index = 0; !previous || previous->get_summaries().front().empty(); ++index) {
+    rankscan::DataSetOptions options = make_set_options("-" + std::to_string(index));
+    options.is_durable = false;
+    const auto write_task = [](rankscan::DataSetWriter& writer) {
+      write_partition(writer);
+      writer.set_summary(Bytes(count_control_files("gate")));
+    };
+    const rankscan::DataSet set = write_data_set(job, list_tasks(), write_task, options);
+    if (previous) previous->remove();
+    previous = set;
+    log_run("chain", index);
+  }
+  return {};
+}
+
+void run_work_stage(Communicator& job, std::int64_t iteration) {
+  const auto run_task = [](const TaskContext&) { return std::this_thread::sleep_for(20ms), Bytes(); };
+  run_tasks(job, list_tasks(), run_task, {.stage = "work " + std::to_string(iteration), .thread_count = 1});
+  log_run("stage", job.rank());
+}
+
+void wait_for_end(Communicator& job, std::int64_t& iteration) {
+  for (std::array file_count{0}; file_count[0] == 0; ++iteration) {
+    set_mark(job, iteration);
+    file_count[0] = count_control_files("end");
+    job.all_reduce(file_count, file_count, rankscan::make_max_operator<int>()).throw_if_failed();
+    if (count_control_files("stages") != 0) run_work_stage(job, iteration);
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 void run_iterations(Communicator& job, std::int64_t& iteration) {
@@ -95,9 +139,7 @@ void run_iterations(Communicator& job, std::int64_t& iteration) {
     is_finished = file_counts[0] != 0;
     if (get_text("WORK") == "stage" || file_counts[1] != 0) {
       if (file_counts[2] != 0) write_later_set(job);
-      const auto run_task = [](const TaskContext&) { return std::this_thread::sleep_for(20ms), Bytes(); };
-      run_tasks(job, list_tasks(), run_task, {.stage = "work " + std::to_string(iteration), .thread_count = 1});
-      log_run("stage", job.rank());
+      run_work_stage(job, iteration);
     } else {
       std::this_thread::sleep_for(20ms);
     }
@@ -108,7 +150,17 @@ void run_iterations(Communicator& job, std::int64_t& iteration) {
 
 void run_attempt(Communicator& job, std::int64_t& iteration) {
   restore_mark(job, iteration);
-  if (get_text("WORK") == "subgroup") return run_subgroup_stage(job);
+  if (get_text("WORK") == "subgroup") {
+    if (iteration == 0) {
+      run_subgroup_stage(job);
+      iteration = 1;
+    }
+    return wait_for_end(job, iteration);
+  }
+  if (get_text("WORK") == "leaders") {
+    run_on_leaders(job, {}, [&] { return write_chain_of_sets(job); });
+    return;
+  }
   if (iteration == 0) {
     std::optional<Communicator> subgroup = get_text("SUBGROUP").empty() ? std::nullopt : job.split(0, job.rank());
     write_set(subgroup ? *subgroup : job);

@@ -157,6 +157,22 @@ TEST_F(Policy, OutsideStagesTheCountedCopiesReleaseFewerHostsThanTheirNumber) {
   EXPECT_FALSE(drain_hosts({2}).placement);
 }
 
+TEST_F(Policy, TheCountedCopiesReleaseNoHostAfterAnotherWasReplaced) {
+  for (auto& [host_id, response] : responses) response.state.condition.release.min_copy_count = 2;
+  get_condition(0).has_data_sets = true;
+  ++responses.at(3).peer.incarnation;
+  leave_epoch();
+  EXPECT_FALSE(drain_hosts({1}).placement);
+}
+
+TEST_F(Policy, AHostKeepsItsRanksWhileAStageOfASubgroupHoldsIt) {
+  get_condition(1).release.is_held_by_subgroup = true;
+  leave_epoch();
+  EXPECT_FALSE(drain_hosts({1}).placement);
+  get_condition(1).release.is_held_by_subgroup = false;
+  EXPECT_TRUE(decide_after(0).placement);
+}
+
 TEST_F(Policy, HungRankDelaysADrainByABoundedTime) {
   get_condition(0).is_epoch_running = false;
   EXPECT_FALSE(drain_hosts({1}).placement);
