@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// It has the file kIdName, the records of the plans, and the staging directories.
+// It has the file kIdName, the records of the plans and of the published files, and the staging directories.
 constexpr std::string_view kStateName = ".rankscan-export";
 constexpr std::string_view kIdName = "id";
 constexpr std::string_view kStagingPrefix = "staging-";
@@ -182,6 +182,33 @@ fs::path ExportDirectory::make_staged_path() const {
 
 std::optional<std::string> ExportDirectory::read_marker() const { return read_text(get_path(kExportMarkerName)); }
 
+// The inode tells the file from a copy, also if the state directory was copied with it.
+fs::path ExportDirectory::get_publication_path(const fs::path& file_path, std::string_view name) const {
+  struct stat status {};
+  return path_ / kStateName /
+         fmt::format("published-{}-{}", ::lstat(file_path.c_str(), &status) == 0 ? status.st_ino : 0, name);
+}
+
+// The record needs no synchronisation: without it, a duplicate file only stays.
+void ExportDirectory::publish_file(const fs::path& staged_path, std::string_view name) const {
+  const fs::path path = get_path(name);
+  if (!fs::exists(staged_path)) return;
+  std::error_code error;
+  // A file that replaces a gathered one belongs to the gathered export too.
+  if (!fs::exists(path) || fs::remove(get_publication_path(path, name), error)) {
+    std::ofstream{get_publication_path(staged_path, name)};
+  }
+  try_rename(staged_path, path);
+}
+
+bool ExportDirectory::may_have_gathered_files() const {
+  if (!fs::exists(path_)) return false;  // The audit notices that loss.
+  return std::ranges::any_of(list_entries(path_), [this](const fs::path& entry) {
+    const std::string name = entry.filename();
+    return parse_plan_id(name) && !fs::exists(get_publication_path(entry, name));
+  });
+}
+
 void ExportDirectory::revoke_other_jobs() const {
   for (const fs::path& entry : list_entries(path_ / kStateName)) {
     if (entry.filename().native().starts_with(kStagingPrefix) && entry != staging_path_) {
@@ -208,6 +235,7 @@ void ExportDirectory::remove_obsolete_files(const fs::path& trash_path, const Fi
     if (!fs::exists(get_plan_path(*plan_id))) {
       ++foreign_count;
     } else if (is_obsolete(name)) {
+      fs::remove(get_publication_path(entry, name), error);
       try_rename(entry, trash_path / name);
       has_removed_file = true;
     }

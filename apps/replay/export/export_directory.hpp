@@ -59,6 +59,11 @@ class ExportDirectory {
   [[nodiscard]] std::filesystem::path make_staged_path() const;
   [[nodiscard]] std::optional<std::string> read_marker() const;
 
+  // Gives a staged file its name, unless an earlier call has done so.
+  void publish_file(const std::filesystem::path& staged_path, std::string_view name) const;
+  // False if publish_file has created all data files here. Otherwise an operator may have copied some from other hosts.
+  [[nodiscard]] bool may_have_gathered_files() const;
+
   void revoke_other_jobs() const;
   void remove_staging() const;
   void sync() const;
@@ -68,6 +73,8 @@ class ExportDirectory {
 
  private:
   [[nodiscard]] std::filesystem::path get_plan_path(std::uint64_t plan_id) const;
+  [[nodiscard]] std::filesystem::path get_publication_path(const std::filesystem::path& file_path,
+                                                           std::string_view name) const;
   void remove_obsolete_files(const std::filesystem::path& trash_path, const FilePredicate& is_obsolete) const;
 
   std::filesystem::path path_;

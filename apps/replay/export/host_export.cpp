@@ -219,8 +219,8 @@ void HostExport::publish_files(std::span<const TaskResult> results) {
   for (std::size_t index = 0; index < results.size(); ++index) {
     const TaskSummary summary = decode_summary(results[index]);
     if (summary.file.process_token != get_process_token() || summary.staged_path.empty()) continue;
-    // An earlier call may have renamed it. Any file that it replaces has had the same rows, or is damaged.
-    try_rename(summary.staged_path, directory_.get_path(get_file_name(index)));
+    // Any file that it replaces has had the same rows, or is damaged.
+    directory_.publish_file(summary.staged_path, get_file_name(index));
   }
   directory_.sync();
   count_own_files(*files);
@@ -237,14 +237,18 @@ void HostExport::count_own_files(std::span<const ExportedFile> files) {
   }
 }
 
-// A listed file that another directory's process has written is here if an operator has gathered the files.
+// A listed file that another directory's process has written is here if an operator has gathered the files, or if an
+// earlier attempt has published it here. It stays only beside gathered files.
 void HostExport::commit_marker(const std::string& marker, std::span<const ExportedFile> files) {
   std::map<std::string, const ExportedFile*> listed_files;
   for (std::size_t index = 0; index < files.size(); ++index) listed_files[get_file_name(index)] = &files[index];
+  const bool keeps_copies =
+      had_all_files_ || !sharing_tokens_.contains(get_process_token()) || directory_.may_have_gathered_files();
   directory_.commit_marker(marker, [&](const std::string& name) {
     const auto listed = listed_files.find(name);
-    return listed == listed_files.end() || (!sharing_tokens_.contains(listed->second->process_token) &&
-                                            !is_file_intact(directory_.get_path(name), *listed->second));
+    return listed == listed_files.end() ||
+           (!sharing_tokens_.contains(listed->second->process_token) &&
+            !(keeps_copies && is_file_intact(directory_.get_path(name), *listed->second)));
   });
   const auto is_missing = [&](const auto& entry) {
     return !sharing_tokens_.contains(entry.second->process_token) && !fs::exists(directory_.get_path(entry.first));
