@@ -62,7 +62,7 @@ class FaultDriver:
         self._has_injected_fault = True
         time.sleep(0 if stage else self._random.uniform(0, 1.5))
         for other, exit_status in enumerate(job.get_exit_statuses()):
-            if (exit_status == 143 or job.has_left_without_release(other)) and not self.is_job_ending():
+            if exit_status == 143 and not self.is_job_ending():
                 job.start_machine(other)
 
     def inject_final_fault(self) -> None:
@@ -162,7 +162,7 @@ class FaultDriver:
         if fault in ("drain", "kill-launcher"):
             job.record_loss(machine)
             if fault == "drain":
-                job.terminate_machine(machine, self._has_injected_fault)
+                job.launchers[machine].terminate()
             else:
                 job.launchers[machine].get_process().send_signal(signal.SIGKILL)
             job.wait_for_exits([machine], EXIT_TIMEOUT_S)
@@ -204,8 +204,8 @@ class FaultDriver:
 
     def _restart_job(self, fault: str) -> None:
         job = self._job
-        for machine, launcher in job.launchers.items():
-            launcher.kill() if fault == "kill-all" else job.terminate_machine(machine, self._has_injected_fault)
+        for launcher in job.launchers.values():
+            launcher.kill() if fault == "kill-all" else launcher.terminate()
         job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
         if fault == "resize-all":
             job.rank_count = self._random.randint(len(job.machines), 2 * job.rank_count)

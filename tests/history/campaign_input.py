@@ -78,7 +78,7 @@ class ReplayInput:
         return []
 
     def check_export(self, directories: list[Path], other_directories: list[Path]) -> list[str]:
-        """Returns the violations. `directories` have all files, and `other_directories` need only the marker."""
+        """Returns the violations. `directories` have each file once. `other_directories` ended without ranks."""
         return []
 
     def _hash_records(self, directories: list[Path]) -> str:
@@ -210,13 +210,17 @@ class NightInput(ReplayInput):
         if not all(marker.exists() for marker in markers) or len({marker.read_bytes() for marker in markers}) != 1:
             return ["the export's markers are missing or differ"]
         listed_files = {(file["name"], file["byte_count"]) for file in json.loads(markers[0].read_text())["files"]}
-        paths = {path.name: path for directory in directories for path in (directory / "export").glob("part-*")}
-        stored_files = {(name, path.stat().st_size) for name, path in paths.items()}
+        paths = [path for directory in directories for path in (directory / "export").glob("part-*")]
+        stored_files = {(path.name, path.stat().st_size) for path in paths}
         if stored_files != listed_files:
             return [f"the export's files differ from its marker: {sorted(stored_files ^ listed_files)[:3]}"]
-        violations = [f"{path} is not a listed file" for export in exports for path in export.glob("part-*")
-                      if path.name not in paths or not filecmp.cmp(path, paths[path.name], shallow=False)]
-        has_all_rows = self._sum_rows(list(paths.values())) == self._export_rows
+        paths_by_name = {path.name: path for path in paths}
+        if len(paths_by_name) != len(paths):  # The campaign gathers no files.
+            return ["two hosts with ranks have an exported file of the same name"]
+        violations = [f"{path} is not a listed file"
+                      for directory in other_directories for path in (directory / "export").glob("part-*")
+                      if path.name not in paths_by_name or not filecmp.cmp(path, paths_by_name[path.name], False)]
+        has_all_rows = self._sum_rows(paths) == self._export_rows
         return violations + ([] if has_all_rows else ["the exported rows are wrong or repeated"])
 
 

@@ -24,6 +24,7 @@ CRASH_PATTERN = re.compile(r"SIG(ABRT|SEGV|BUS|FPE|ILL)|[Aa]ssertion|terminate c
 EXPECTED_STATUSES = (0, 143, -signal.SIGKILL, -signal.SIGTERM)  # SIGTERM can precede the launcher's handler.
 REPAIR_TIMEOUT_S = 100
 RECOVER_TIMEOUT_S = 300  # The default of --recover-timeout.
+MAX_START_DELAY_S = 1  # From the start of a launcher until it has found a running job.
 ERASED_NAME = "erased"  # In a machine's directory: its disk at the latest erasure, where the job cannot find it.
 
 
@@ -62,7 +63,9 @@ class CampaignJob:
         self._key_options = ["--key-file", str(directory / "job.key")]
         self._losses: dict[int, int] = {}  # By machine: the recovery count at its latest loss.
         self._erased_machines: set[int] = set()  # Those that have not started since.
-        self._disturbed_drains: set[Job] = set()  # The launchers that got SIGTERM after another fault of the job.
+        self._start_times: dict[int, float] = {}  # Of each machine's latest launcher, as is the next.
+        self._exit_times: dict[int, float] = {}
+        self._earlier_violations: list[str] = []  # Of the launchers that have been replaced.
         self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
@@ -86,6 +89,9 @@ class CampaignJob:
     def start_machine(self, machine: int, has_input: bool = True) -> None:
         if machine in self.launchers and self.launchers[machine].is_running():
             return
+        if machine in self.launchers:
+            self.launchers[machine].kill()  # It ends the thread that records the exit time.
+            self._earlier_violations += self._check_exit(machine)
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
         for name in SHARED_NAMES if self._is_shared else ():
@@ -105,6 +111,8 @@ class CampaignJob:
              *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
              "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
              "--log-format", "text", *self._input.get_options()], directory)
+        self._start_times[machine] = time.monotonic()
+        self.launchers[machine].watch_exit(lambda _: self._exit_times.update({machine: time.monotonic()}))
 
     def add_machine(self) -> None:
         """Does nothing if the job has had one added."""
@@ -120,20 +128,6 @@ class CampaignJob:
     def kill_machine(self, machine: int) -> None:
         self.record_loss(machine)
         self.launchers[machine].kill()
-
-    def terminate_machine(self, machine: int, follows_fault: bool) -> None:
-        if follows_fault:
-            self._disturbed_drains.add(self.launchers[machine])
-        self.launchers[machine].terminate()
-
-    def has_left_without_release(self, machine: int) -> bool:
-        """Only another fault can prevent a release. The launcher must then exit with 1, and say so."""
-        launcher = self.launchers[machine]
-        return (launcher in self._disturbed_drains and launcher.wait_for_exit(0) == 1
-                and self._must_keep_directories(machine))
-
-    def _must_keep_directories(self, machine: int) -> bool:
-        return KEEP_DIRECTORIES_PATTERN.search(self.launchers[machine].read_standard_error()) is not None
 
     def erase_disk(self, machine: int) -> None:
         self._erased_machines.add(machine)
@@ -155,8 +149,7 @@ class CampaignJob:
         wait_until(lambda: not any(self.launchers[machine].is_running() for machine in machines), timeout_s)
 
     def has_ended(self) -> bool:
-        return any(status in (0, 1) and not self.has_left_without_release(machine)
-                   for machine, status in enumerate(self.get_exit_statuses()))
+        return any(status in (0, 1) for status in self.get_exit_statuses())
 
     def has_commit_record(self) -> bool:
         return any(self._directory.glob("machine-*/output/commit-*"))
@@ -203,10 +196,28 @@ class CampaignJob:
         result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
         return result
 
-    def _has_found_no_job(self, machine: int) -> bool:
-        """A launcher that starts after the end waits for the next job, and fails at --recover-timeout."""
-        last_line = self.launchers[machine].error_path.read_text(errors="replace").splitlines()[-1]
-        return "cannot assemble all ranks: waited" in last_line
+    def _has_missed_job(self, machine: int) -> bool:
+        """A launcher that starts after the end waits for the next job, and fails at --recover-timeout.
+
+        The job must be complete, and no rendezvous host may have run for MAX_START_DELAY_S beside that launcher.
+        """
+        statuses = {other: self.launchers[other].wait_for_exit(0) for other in self.machines if other != machine}
+        last_line = self.launchers[machine].read_standard_error().rstrip().rpartition("\n")[2]
+        return (0 in statuses.values() and "cannot assemble all ranks: waited" in last_line
+                and all(self._exit_times[other] < self._start_times[machine] + MAX_START_DELAY_S
+                        for other in RENDEZVOUS_MACHINES if statuses.get(other) == 0))
+
+    def _check_exit(self, machine: int) -> list[str]:
+        """No fault of the campaign lasts into a drain, so the job must release each host that gets SIGTERM."""
+        launcher = self.launchers[machine]
+        status = launcher.wait_for_exit(0)
+        if status is None:
+            return [f"machine {machine} has not exited"]
+        if KEEP_DIRECTORIES_PATTERN.search(launcher.read_standard_error()):
+            return [f"machine {machine} has the status {status}, and must keep its directories"]
+        if status in EXPECTED_STATUSES or (status == 1 and self._has_missed_job(machine)):
+            return []
+        return [f"machine {machine} has the status {status}"]
 
     def _find_crashes(self) -> list[str]:
         return [f"a process of machine {machine} has crashed: {line}" for machine, launcher in self.launchers.items()
@@ -246,13 +257,8 @@ class CampaignJob:
         """
         statuses = self.get_exit_statuses()
         violations = [] if 0 in statuses else ["no status 0"]
-        violations += [f"machine {machine} has " + ("not exited" if status is None else f"the status {status}")
-                       for machine, status in enumerate(statuses) if status not in EXPECTED_STATUSES
-                       and not self.has_left_without_release(machine)
-                       and not (status == 1 and self._has_found_no_job(machine))]
-        violations += [f"machine {machine} has the status 143, but must keep its directories"
-                       for machine, status in enumerate(statuses)
-                       if status == 143 and self._must_keep_directories(machine)]
+        violations += self._earlier_violations
+        violations += [violation for machine in self.machines for violation in self._check_exit(machine)]
         violations += self._find_crashes()
         if 0 not in statuses:
             return violations

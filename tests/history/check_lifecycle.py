@@ -9,6 +9,8 @@ from check_history import LOCAL_FAILURES, Report, Violation
 from history import History, Isolation
 from launch import FAILED_STATUS, KILLED_STATUS, TERMINATED_STATUS, Launch, read_launches
 
+RELEASE_TIMEOUT_NS = 15 * 10**9  # Three fifths of the default --grace-period.
+
 
 @dataclasses.dataclass
 class LoopEpoch:
@@ -74,14 +76,16 @@ class LifecycleChecker:
             yield Violation("job outcome", f"a launcher that was connected to a majority failed: {launch}")
 
     def _check_drain(self, launch: Launch, signal_ns: int) -> Iterator[Violation]:
-        """Only another fault can prevent a release. The launcher must then say so, and must not exit with 143."""
+        """A host exits with 1, and says so, if it is cut off, or if another fault delays its release for too long."""
+        has_timed_out = launch.end_ns - signal_ns >= RELEASE_TIMEOUT_NS
+        may_fail = self._may_have_fault(signal_ns, launch.end_ns, None if has_timed_out else launch.machine)
+        if launch.must_keep_directories and not may_fail:
+            yield Violation("drain", f"the job has not released a host that it could reach: {launch}")
         expected_status = FAILED_STATUS if launch.must_keep_directories else TERMINATED_STATUS
         if launch.exit_status != expected_status:
             yield Violation("drain", f"expected exit status {expected_status}: {launch}")
         if self._may_have_fault(signal_ns, launch.end_ns):
             return
-        if launch.must_keep_directories:
-            yield Violation("drain", f"the job has not released a host, although it had no other fault: {launch}")
         if any(signal_ns <= time_ns <= launch.end_ns for time_ns in self._timeout_times):
             yield Violation("drain", f"a call timed out during {launch}")
         count = max((count for count, epoch in self._epochs.items() if epoch.begin_ns < signal_ns), default=None)

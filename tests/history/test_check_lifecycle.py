@@ -7,7 +7,7 @@ from typing import Any, Callable, Optional
 
 import pytest
 
-from check_lifecycle import check_lifecycle
+from check_lifecycle import RELEASE_TIMEOUT_NS, check_lifecycle
 from history import Isolation
 from launch import KILLED_STATUS, TERMINATED_STATUS, Launch
 from test_check_history import Logs, write_logs
@@ -89,3 +89,10 @@ def test_a_drain_in_a_partition_has_the_status_of_its_message(run: Run, exit_sta
     is_valid = (exit_status, must_keep_directories) in ((1, True), (TERMINATED_STATUS, False))
     promises = list_violated_promises(run, tmp_path, [Isolation("partition", 15, 25, ["drained"])])
     assert promises == (set() if is_valid else {"drain"})
+
+
+@pytest.mark.parametrize("duration_ns, expected", [(RELEASE_TIMEOUT_NS - 1, {"drain"}), (RELEASE_TIMEOUT_NS, set())])
+def test_a_fault_of_another_host_explains_only_a_drain_that_has_timed_out(run: Run, duration_ns: int,
+                                                                          expected: set[str], tmp_path: Path) -> None:
+    run.launches["drained"].update(exit_status=1, must_keep_directories=True, end_ns=20 + duration_ns)
+    assert list_violated_promises(run, tmp_path, [Isolation("partition", 15, 25, ["killed"])]) == expected

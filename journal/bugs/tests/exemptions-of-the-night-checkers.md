@@ -18,3 +18,14 @@ have durations whose effect depends on the machine's load, so they stay in `chec
 | `--night`, seeds 1 to 50, before a drain needed a release | 47 of 50. Two launchers started as the job ended, and had only 40 s to exit then. In one job a spare drained while the job waited for a partition |
 | `--night`, seeds 40 to 63, afterwards | 24 of 24 |
 | `--amended --repair`, seeds 200 to 213 | 9 of 14. In five, a host without ranks exited with 1 and said that the job was complete: with their new columns, the 300 books compress to 36 KB instead of 10 KB, and no longer fit the outcome |
+
+## Further exemptions
+
+A second model reviewer found these, which the fixes had added.
+
+| Exemption | Replacement |
+|---|---|
+| In the campaign, a drain could exit with 1 after any earlier fault | No fault of the campaign lasts into a drain, so each must give 143. The launchers that are replaced during a job are checked too |
+| In `check_lifecycle`, any fault of any host during a drain explained status 1 | The host itself must have been cut off, or the drain must have lasted for its 15 s |
+| Status 1 after "cannot assemble all ranks" needed no evidence | The job is complete, and no rendezvous host ran for 1 s beside that launcher |
+| The three checkers of exports accepted an equal file on two hosts | Only files that the test has gathered may be copies. [The product failed that](../night/export-file-on-two-hosts.md) |
