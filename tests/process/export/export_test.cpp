@@ -41,14 +41,14 @@ std::set<fs::path> list_data_files(const fs::path& directory) {
   return paths;
 }
 
-// Checks the files that the directory's marker lists, and returns their texts by name.
+// Checks the files that the directory's marker lists, and returns their texts by path.
 std::map<fs::path, std::string> read_listed_files(const fs::path& directory) {
   const Json object = Json::parse(read_file(directory / "_export.json"));
   std::map<fs::path, std::string> texts;
   std::size_t row_count = 0;
   for (const Json& file : object["files"]) {
     const fs::path path = fs::path(file["directory"].get<std::string>()) / file["name"].get<std::string>();
-    const std::string& text = texts[path.filename()] = read_file(path);
+    const std::string& text = texts[path] = read_file(path);
     EXPECT_EQ(file["xxh3"], fmt::format("{:016x}", replay::hash_bytes(std::as_bytes(std::span(text))))) << path;
     EXPECT_EQ(file["byte_count"], text.size());
     EXPECT_EQ(file["row_count"], split_rows(text).size());
@@ -60,17 +60,22 @@ std::map<fs::path, std::string> read_listed_files(const fs::path& directory) {
 
 Rows read_listed_rows(const fs::path& directory) {
   Rows rows;
-  for (const auto& [name, text] : read_listed_files(directory)) rows.merge(split_rows(text));
+  for (const auto& [path, text] : read_listed_files(directory)) rows.merge(split_rows(text));
   return rows;
 }
 
-// Also checks that the directories have one marker, and no files but intact copies of those that it lists.
-Rows read_export(const std::vector<fs::path>& directories) {
+// Also checks that the directories have one marker, and no files but those that it lists in them. Only `gathered_paths`
+// may be intact copies of files that it lists elsewhere.
+Rows read_export(const std::vector<fs::path>& directories, const std::set<fs::path>& gathered_paths = {}) {
   const std::map<fs::path, std::string> texts = read_listed_files(directories.front());
+  std::map<fs::path, std::string> listed_texts;  // By name.
+  for (const auto& [path, text] : texts) listed_texts[path.filename()] = text;
   for (const fs::path& directory : directories) {
     EXPECT_EQ(read_file(directory / "_export.json"), read_file(directories.front() / "_export.json")) << directory;
     for (const fs::path& path : list_data_files(directory)) {
-      EXPECT_TRUE(texts.contains(path.filename()) && read_file(path) == texts.at(path.filename())) << path;
+      EXPECT_TRUE(texts.contains(path) ||
+                  (gathered_paths.contains(path) && read_file(path) == listed_texts[path.filename()]))
+          << path;
     }
   }
   return read_listed_rows(directories.front());
@@ -121,7 +126,7 @@ class ExportJob : public testing::Test {
       errors += result.standard_error;
       paths.push_back(get_export_path(host));
     }
-    EXPECT_TRUE(read_export(paths) == split_rows(expected_text)) << errors;
+    EXPECT_TRUE(read_export(paths, gathered_paths) == split_rows(expected_text)) << errors;
     return paths;
   }
 
@@ -133,6 +138,7 @@ class ExportJob : public testing::Test {
   int job_count = 0;
   std::string expected_text;
   std::string errors;
+  std::set<fs::path> gathered_paths;  // The test has copied these files from other hosts.
 };
 
 TEST_F(ExportJob, ARecordTypeNamesTheColumnsOfAnyLoop) {
@@ -168,7 +174,20 @@ TEST_F(ExportJob, ARerunKeepsIntactFilesAndReplacesTheOthers) {
 
   corrupt_file(inodes.begin()->first, 10);
   fs::remove_all(paths[2]);
-  fs::copy_file(inodes.begin()->first, paths[1] / inodes.begin()->first.filename(), fs::copy_options::skip_existing);
+  gathered_paths = {paths[1] / inodes.begin()->first.filename()};
+  fs::copy_file(inodes.begin()->first, *gathered_paths.begin(), fs::copy_options::skip_existing);
+  start_job();
+  expect_all_rows();
+}
+
+// Host 2 misses the second job, which writes its files again on the other hosts.
+TEST_F(ExportJob, AHostRemovesItsOwnFilesThatTheMarkerListsElsewhere) {
+  start_job();
+  const std::vector<fs::path> paths = expect_all_rows();
+  ASSERT_FALSE(list_data_files(paths[2]).empty());
+  ++job_count;
+  for (const int host : {0, 1}) start_host(host, "", "--start-timeout 1s");
+  expect_all_rows({0, 1});
   start_job();
   expect_all_rows();
 }
@@ -180,7 +199,7 @@ TEST_F(ExportJob, ARerunKeepsAnExportThatWasGatheredInOneDirectory) {
   for (const int host : {1, 2}) {
     fs::copy(paths[host], paths[0], fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   }
-  const std::set<fs::path> gathered_paths = list_data_files(paths[0]);
+  gathered_paths = list_data_files(paths[0]);
   ASSERT_EQ(gathered_paths.size(), Json::parse(read_file(paths[0] / "_export.json"))["files"].size());
   for (int rerun = 0; rerun < 2; ++rerun) {
     start_job();
@@ -208,8 +227,6 @@ class GatheredExport : public ExportJob {
     expect_all_rows();
     return std::ranges::count_if(gathered_paths, [](const fs::path& path) { return !exists(path); });
   }
-
-  std::set<fs::path> gathered_paths;
 };
 
 TEST_F(GatheredExport, ItOutlastsTheRepairOfThePlanningHost) {
@@ -328,7 +345,8 @@ TEST_F(ExportJob, TheExportOfARunWithAnEqualIdentityAndOtherRecordsIsRefused) {
 TEST_F(ExportJob, AKillAtAnyFsyncLeavesACompleteExportAndAllForeignFiles) {
   const fs::path path = get_path("export");
   const auto run_export = [&](int fsync_count, const char* setting) {
-    return Subprocess({get_program_path("kill_at_fsync"), std::to_string(fsync_count), get_program_path("export_rank")},
+    return Subprocess({get_program_path("inject_file_fault"), "kill-at-fsync", std::to_string(fsync_count), "",
+                       get_program_path("export_rank")},
                       {"OUTPUT=" + get_path("reference").string(), "EXPORT=" + path.string(), setting})
         .wait();
   };

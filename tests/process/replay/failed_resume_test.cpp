@@ -78,7 +78,7 @@ TEST_F(KnownIssueResume, HostsWithTheConversionsOfTwoReleasesShareAClosingFile) 
 TEST_F(KnownIssueResume, AJobContinuesItsOwnDirectoryThatHasLostItsManifest) {
   const std::string words =
       "replay -n 2 --generate 2000 --steps 10 --output output --closing closing.csv --takeover-after never";
-  block_closing_file(0);
+  block_closing_file(get_path(0));
   start_job({0, 1}, words);
   ASSERT_TRUE(wait_until([&] { return exists(get_path(1, "closing.csv")); }));
   signal_rank(*launchers_[0], 0, SIGSTOP);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include <climits>
 #include <fstream>
@@ -41,11 +40,6 @@ class HostDirectories : public testing::Test {
 
   void write_file(const std::vector<int>& hosts, const std::string& name, const std::string& text) const {
     for (const int host : hosts) std::ofstream(get_path(host, name)) << text;
-  }
-
-  // Until the test opens this FIFO, a job with it as --closing cannot end.
-  void block_closing_file(int host) const {
-    ASSERT_EQ(::mkfifo(get_path(host, "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
   }
 
   // The first of `hosts` on which a call matches gets the fault.

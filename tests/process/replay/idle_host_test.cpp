@@ -16,7 +16,7 @@ TEST_F(IdleHost, ASpareWithoutTheTradeFileGetsLongBooksFromTheJob) {
     trades += fmt::format("S{},buy,{},1\n", book, book * 2'654'435'761U % 999'983 + 1);
   }
   write_file({0}, "trades.csv", trades);
-  block_closing_file(0);
+  block_closing_file(get_path(0));
   const std::string words = "replay -n 1 --trades trades.csv --closing closing.csv";
   start_job({0}, words);
   start_command(1, words + make_job_options(1, std::nullopt));

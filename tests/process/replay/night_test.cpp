@@ -1,7 +1,6 @@
 // One command on each host goes from delivered files to records, closing books and an export.
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>
-#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -83,15 +82,15 @@ class Night : public testing::Test {
     for (int host = 0; host < kHostCount; ++host) start_host(host, options);
   }
 
-  // By offset. Two directories may have the same file.
+  // By offset.
   static std::map<std::uint64_t, std::string> read_export(const std::vector<std::filesystem::path>& directories) {
     std::map<std::string, std::string> texts;  // By name.
     for (const std::filesystem::path& directory : directories) {
       EXPECT_TRUE(exists(directory / "_export.json")) << directory;
       for (const auto& entry : std::filesystem::directory_iterator(directory)) {
         if (entry.path().extension() != ".csv") continue;
-        const std::string text = read_file(entry.path());
-        EXPECT_TRUE(texts.emplace(entry.path().filename(), text).first->second == text) << entry.path();
+        EXPECT_TRUE(texts.emplace(entry.path().filename(), read_file(entry.path())).second)
+            << entry.path() << " is on two hosts";
       }
     }
     std::map<std::uint64_t, std::string> rows;
@@ -145,11 +144,6 @@ class Night : public testing::Test {
 
   [[nodiscard]] bool wait_for_message(int host, const std::string& text) const {
     return wait_until([&] { return launchers_.at(host)->read_standard_error().find(text) != std::string::npos; });
-  }
-
-  // Until the test reads this FIFO, the job cannot end.
-  void block_closing_file(int host) const {
-    ASSERT_EQ(::mkfifo(get_path(host, "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
   }
 
   TemporaryDirectory directory_;
@@ -230,9 +224,9 @@ class NightWithOtherInput : public Night, public testing::WithParamInterface<boo
  protected:
   // Host 2 gets `options`. It starts with the others, or after the job has started without it.
   void start_with_other_host(const std::string& common_options, const std::string& options) {
-    block_closing_file(0);
+    block_closing_file(get_path(0));
     const bool is_late = GetParam();
-    if (is_late) block_closing_file(1);  // It could write its books before host 2 arrives.
+    if (is_late) block_closing_file(get_path(1));  // It could write its books before host 2 arrives.
     const std::string timeout = "--start-timeout 1s ";
     if (!is_late) start_host(2, timeout + options);
     for (const int host : {1, 0}) start_host(host, timeout + common_options);
@@ -259,7 +253,7 @@ TEST_P(NightWithOtherInput, OtherOpeningBooksFailTheJobDespiteAStartTimeout) {
 }
 
 TEST_F(Night, AHostOfAnotherNightFailsOnlyItself) {
-  block_closing_file(0);
+  block_closing_file(get_path(0));
   for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
   ASSERT_TRUE(wait_for_message(0, "starting without host 2"));
   std::ofstream(get_path(2, "tuesday.csv")) << make_trades(0);
@@ -370,7 +364,7 @@ TEST_F(Night, StatusNamesTheStageAndAStopInItCanBeResumed) {
 }
 
 TEST_F(Night, ExportFilesThatAreLostWhileTheBooksAreWrittenAreWrittenAgain) {
-  block_closing_file(2);
+  block_closing_file(get_path(2));
   start_hosts();
   ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
   for (int host = 0; host < kHostCount; ++host) {
@@ -382,7 +376,7 @@ TEST_F(Night, ExportFilesThatAreLostWhileTheBooksAreWrittenAreWrittenAgain) {
 }
 
 TEST_F(Night, AClosingFileThatIsRemovedBeforeTheEndIsWrittenAgain) {
-  block_closing_file(2);
+  block_closing_file(get_path(2));
   start_hosts();
   ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
   remove(get_path(0, "closing.csv"));
@@ -398,7 +392,7 @@ class NightWithLateCopy : public Night {
     std::string trades = make_trades(5);
     trades[trades.size() - 2] ^= 1;
     std::ofstream(get_path(2, "part-5.csv")) << trades;
-    block_closing_file(0);
+    block_closing_file(get_path(0));
     for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
     ASSERT_TRUE(wait_until([&] { return exists(get_path(1, "closing.csv")); }));
     start_host(2, "--start-timeout 1s " + options);
@@ -447,7 +441,7 @@ class NightWithLateHost : public Night {
   }
 
   void run_without_host_2() {
-    block_closing_file(0);
+    block_closing_file(get_path(0));
     const std::string options = "--resume --start-timeout 1s";
     for (const int host : {0, 1}) start_host(host, options);
     // During the conversion or the steps, host 2 could get ranks.
@@ -555,7 +549,7 @@ INSTANTIATE_TEST_SUITE_P(Stages, NightFault,
 
 TEST_P(NightFault, TheLossOfAHostChangesNoResult) {
   const StageFault fault = GetParam();
-  block_closing_file(2);
+  block_closing_file(get_path(2));
   start_hosts("--takeover-after 300ms");
   ASSERT_TRUE(wait_until([&] {
     std::error_code ignored;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -16,38 +17,6 @@
 #include "system/process_info.hpp"
 
 namespace rankscan::test {
-namespace {
-
-// A process can exit at any time, so a failed read is an empty text.
-std::string read_process_file(pid_t process, const std::string& name) {
-  std::ifstream stream(fmt::format("/proc/{}/{}", process, name));
-  std::string text;
-  std::getline(stream, text, '\x04');
-  return text;
-}
-
-// A scan of all processes would delay a fault by the time that other tests' processes take to read.
-std::vector<pid_t> list_children(pid_t process) {
-  const auto read_children = [process] {
-    std::string text;
-    std::error_code error;
-    for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error), end;
-         !error && thread != end; thread.increment(error)) {
-      text += read_process_file(process, fmt::format("task/{}/children", thread->path().filename().string()));
-    }
-    return text;
-  };
-  // The kernel can omit a child if another one exits during the read.
-  std::string text = read_children();
-  while (true) {
-    const std::string previous_text = std::exchange(text, read_children());
-    if (text == previous_text) break;
-  }
-  std::istringstream stream(text);
-  return {std::istream_iterator<pid_t>(stream), {}};
-}
-
-}  // namespace
 
 nlohmann::json parse_replay_result(const ProcessResult& result) {
   EXPECT_EQ(result.exit_status, 0) << result;
@@ -80,17 +49,6 @@ void convert_on_hosts(const std::string& options, int host_count, const std::fil
   }
 }
 
-std::vector<pid_t> find_descendants(pid_t process) {
-  std::vector<pid_t> descendants{process};
-  for (std::size_t index = 0; index < descendants.size(); ++index) {
-    for (const pid_t child : list_children(descendants[index])) {
-      if (read_process_file(child, "status").find("(zombie)") == std::string::npos) descendants.push_back(child);
-    }
-  }
-  descendants.erase(descendants.begin());
-  return descendants;
-}
-
 pid_t find_rank_process(const Subprocess& launcher, int rank) {
   const std::string variable = fmt::format("RANKSCAN_RANK={}", rank) + '\0';
   for (const pid_t process : find_descendants(launcher.get_pid())) {
@@ -120,9 +78,14 @@ void kill_process_tree(const Subprocess& launcher) {
   exit_notifiers.push_back(open_process_descriptor(launcher.get_pid()));
   for (const pid_t process : find_descendants(launcher.get_pid()))
     exit_notifiers.push_back(open_process_descriptor(process));
-  signal_process_tree(launcher, SIGKILL);
+  kill_descendants(launcher.get_pid());
+  kill(launcher.get_pid(), SIGKILL);
   for (const FileDescriptor& notifier : exit_notifiers)
     ASSERT_TRUE(wait_until([&] { return !notifier.is_open() || wait_until_readable(notifier.get(), 0); }));
+}
+
+void block_closing_file(const std::filesystem::path& directory) {
+  ASSERT_EQ(::mkfifo((directory / "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
 }
 
 std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory) {

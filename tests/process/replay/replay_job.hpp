@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "harness/process_tree.hpp"
 #include "harness/subprocess.hpp"
 
 namespace rankscan::test {
@@ -27,8 +28,6 @@ std::string make_link_delay_option(std::uint64_t step_count);
 // Runs `rankscan convert` with a launcher for each host, whose share is then `directory`/host-I.
 void convert_on_hosts(const std::string& options, int host_count, const std::filesystem::path& directory);
 
-// The live descendants of `process`.
-std::vector<pid_t> find_descendants(pid_t process);
 // The process of `rank` among the launcher's descendants, or 0.
 pid_t find_rank_process(const Subprocess& launcher, int rank);
 
@@ -37,6 +36,9 @@ void signal_rank(const Subprocess& launcher, int rank, int signal_number);
 void signal_process_tree(const Subprocess& launcher, int signal_number);
 // Returns once they have exited. Until then a killed thread can still complete a system call that creates a file.
 void kill_process_tree(const Subprocess& launcher);
+
+// Makes `directory`/closing.csv a FIFO. Until the test reads it, a job with it as --closing cannot end.
+void block_closing_file(const std::filesystem::path& directory);
 
 std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory);
 // The step of the directory's latest checkpoint, or 0.

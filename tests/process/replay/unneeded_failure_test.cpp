@@ -45,7 +45,7 @@ TEST_F(KnownIssueReplayJob, ATakeoverRespectsTheDescriptorLimitOfEachHost) {
   GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
 #endif
   wrappers_[0] = {"prlimit", "--nofile=82"};
-  block_closing_file(1);
+  block_closing_file(get_path(1));
   start_job({0, 1, 2}, "replay -n 150 --generate 1500 --steps 1 --closing closing.csv");
   ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
   kill_host(2);

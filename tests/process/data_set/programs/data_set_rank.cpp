@@ -10,22 +10,16 @@
 #include <sstream>
 #include <thread>
 
+#include "process/data_set/programs/settings.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace {
 
 using rankscan::DataSet;
 using rankscan::TaskLocality;
+using rankscan::test::get_text;
+using rankscan::test::get_variable;
 using Cell = std::vector<std::byte>;
-
-std::string get_variable(const std::string& name, const std::string& default_text) {
-  const char* const text = std::getenv(name.c_str());
-  return text != nullptr ? text : default_text;
-}
-
-std::string get_text(const std::string& name, const std::string& default_text = "") {
-  return get_variable("SET_" + name, default_text);
-}
 
 std::uint64_t get_number(const std::string& name, std::uint64_t default_value) {
   return std::stoull(get_text(name, std::to_string(default_value)));

@@ -16,6 +16,7 @@
 #include <fstream>
 #include <thread>
 
+#include "process/data_set/programs/settings.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace {
@@ -25,17 +26,13 @@ using namespace std::chrono_literals;
 using rankscan::Communicator;
 using rankscan::DataSet;
 using rankscan::TaskContext;
+using rankscan::test::get_text;
 using Bytes = std::vector<std::byte>;
 
 constexpr std::uint64_t kStepCount = 3;
 constexpr std::uint64_t kPartitionCount = 6;
 // The coordinator collects drain requests for 0.5 s, so the ranks then get the request at the point.
 constexpr std::chrono::milliseconds kPointDuration{800};
-
-std::string get_text(const std::string& name) {
-  const char* const text = std::getenv(("SET_" + name).c_str());
-  return text != nullptr ? text : "";
-}
 
 fs::path get_control_path(const std::string& name) { return fs::path(get_text("CONTROL")) / name; }
 fs::path get_host_path(const std::string& name) { return fs::path(get_text("DIRECTORY")).replace_filename(name); }

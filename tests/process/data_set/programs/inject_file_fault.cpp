@@ -3,7 +3,7 @@
 // Runs the command, and counts the system calls with which it or a descendant creates, synchronises, locks, renames or
 // removes a path that contains TEXT. At call number COUNT it prints "fault injected", and applies FAULT:
 //   fail   That call fails with EIO.
-//   kill   Its process is killed.
+//   kill   Its process is killed. With kill-at-fsync, only the calls of fsync count.
 //   stop   The command gets SIGTERM, and the call is delayed, so that the stop takes effect there if it can.
 //   delay  That call takes 2 s.
 //   crash  The command and all its descendants are killed.
@@ -17,11 +17,14 @@
 #include <fstream>
 #include <map>
 
+#include "process/harness/process_tree.hpp"
 #include "process/replay/programs/interception.hpp"
 
 namespace {
 
 using rankscan::test::InterceptedCall;
+using rankscan::test::kill_descendants;
+using rankscan::test::list_children;
 
 constexpr int kDescriptor = -1;
 
@@ -47,26 +50,6 @@ std::string read_path(const InterceptedCall& call) {
              : (std::filesystem::read_symlink(call.get_descriptor_link(), error) / path).native();
 }
 
-std::vector<pid_t> list_children(pid_t process) {
-  std::vector<pid_t> children;
-  std::error_code error;
-  for (std::filesystem::directory_iterator task("/proc/" + std::to_string(process) + "/task", error);
-       task != std::filesystem::directory_iterator(); task.increment(error)) {
-    std::ifstream list(task->path() / "children");
-    for (pid_t child = 0; list >> child;) children.push_back(child);
-  }
-  return children;
-}
-
-// The descendants die first, because this program exits with the command.
-void kill_descendants(pid_t process) {
-  for (const pid_t child : list_children(process)) {
-    ::kill(child, SIGSTOP);
-    kill_descendants(child);
-    ::kill(child, SIGKILL);
-  }
-}
-
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -75,14 +58,16 @@ int main(int argument_count, char** arguments) {
   int remaining_count = std::atoi(arguments[2]);
   std::vector<unsigned> system_calls;
   system_calls.reserve(kPathIndices.size());
-  for (const auto& entry : kPathIndices) system_calls.push_back(entry.first);
+  for (const auto& entry : kPathIndices) {
+    if (fault != "kill-at-fsync" || entry.first == SYS_fsync) system_calls.push_back(entry.first);
+  }
   rankscan::test::run_intercepted(system_calls, arguments + 4, [&](const InterceptedCall& call) {
     if (remaining_count == 0 || read_path(call).find(arguments[3]) == std::string::npos || --remaining_count != 0)
       return call.continue_call();
     std::fputs("fault injected\n", stderr);
     if (fault == "fail") return call.fail_call(EIO);
     if (fault == "crash") return kill_descendants(::getpid());
-    if (fault == "kill") return static_cast<void>(::kill(static_cast<pid_t>(call.request.pid), SIGKILL));
+    if (fault.starts_with("kill")) return static_cast<void>(::kill(static_cast<pid_t>(call.request.pid), SIGKILL));
     const bool is_stop = fault == "stop";
     for (const pid_t child : is_stop ? list_children(::getpid()) : std::vector<pid_t>()) ::kill(child, SIGTERM);
     std::thread([call, is_stop] {

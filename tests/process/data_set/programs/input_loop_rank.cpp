@@ -6,19 +6,17 @@
 #include <fstream>
 #include <thread>
 
+#include "process/data_set/programs/settings.hpp"
 #include "rankscan/rankscan.hpp"
 #include "simulation/random.hpp"
 
 namespace {
 
+using rankscan::test::get_text;
+
 constexpr std::uint64_t kStepCount = 1500;
 constexpr std::uint64_t kPartitionCount = 13;
 constexpr std::uint64_t kStepsPerTask = 100;
-
-std::string get_text(const std::string& name, const std::string& default_text = "") {
-  const char* const text = std::getenv(("SET_" + name).c_str());
-  return text != nullptr ? text : default_text;
-}
 
 struct Line {
   std::uint64_t slope = 1;

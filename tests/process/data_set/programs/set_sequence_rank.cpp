@@ -6,6 +6,7 @@
 #include <fstream>
 #include <map>
 
+#include "process/data_set/programs/settings.hpp"
 #include "rankscan/rankscan.hpp"
 
 namespace {
@@ -13,13 +14,9 @@ namespace {
 using rankscan::Communicator;
 using rankscan::DataSet;
 using rankscan::DataSetOptions;
+using rankscan::test::get_text;
 
-std::string get_variable(const char* name) {
-  const char* const text = std::getenv(name);
-  return text != nullptr ? text : "";
-}
-
-const std::filesystem::path kDirectory = get_variable("SET_DIRECTORY");
+const std::filesystem::path kDirectory = get_text("DIRECTORY");
 constexpr std::uint64_t kPartitionCount = 6;
 
 DataSetOptions make_options(const std::string& stage) {
@@ -46,7 +43,7 @@ void check_value(const DataSet& set, std::int64_t expected) {
 }
 
 void kill_rank_once(const Communicator& job, int rank) {
-  const std::filesystem::path path = std::filesystem::path(get_variable("SET_CONTROL")) / "killed";
+  const std::filesystem::path path = std::filesystem::path(get_text("CONTROL")) / "killed";
   if (job.rank() != rank || std::filesystem::exists(path)) return;
   std::ofstream(path).close();
   std::raise(SIGKILL);
@@ -101,8 +98,7 @@ void write_two_sets(Communicator& job) {
 
 // With SET_OMITS_CALL, the restarted rank does not open the first set.
 void open_two_sets(Communicator& job) {
-  const bool omits_call =
-      !get_variable("SET_OMITS_CALL").empty() && std::filesystem::exists(get_variable("SET_CONTROL") + "/killed");
+  const bool omits_call = !get_text("OMITS_CALL").empty() && std::filesystem::exists(get_text("CONTROL") + "/killed");
   std::map<int, DataSet> sets;
   for (const int day : {0, 1}) {
     DataSetOptions options = make_options("day " + std::to_string(day));
@@ -255,7 +251,7 @@ int main() try {
       {"last removal", &remove_last_set},
       {"subgroups in a stage", &repeat_stage_with_subgroups}};
   Communicator job = Communicator::connect();
-  scenarios.at(get_variable("SET_SCENARIO"))(job);
+  scenarios.at(get_text("SCENARIO"))(job);
 } catch (const std::exception& error) {
   std::printf("failed: %s\n", error.what());
   return EXIT_FAILURE;
