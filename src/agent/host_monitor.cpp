@@ -81,6 +81,7 @@ void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch) {
 protocol::HostActivity HostMonitor::describe_activity() const {
   protocol::HostActivity activity{.busy_percent = load_.get_average_busy_percent(), .load = load_.get_load()};
   activity.stolen_percent = steal_.get_percent();
+  activity.is_in_stage = is_in_stage_;
   if (is_in_stage_) activity.stage_work = stage_work_;
   if (const auto straggler = stragglers_.find_costliest_rank()) {
     activity.late_rank = straggler->rank;

@@ -107,7 +107,7 @@ void SlowHostDetector::compare_with_neighbors(Nanoseconds now, const HostActivit
 HostMeasurement SlowHostDetector::make_measurement(const HostActivity& activity) const {
   const auto rank_load = rank_loads_.find(activity.host_id);
   return {activity.load, activity.round_trip_us, rank_load == rank_loads_.end() ? 1 : rank_load->second,
-          activity.stage_work};
+          activity.is_in_stage ? std::optional(activity.stage_work) : std::nullopt};
 }
 
 void SlowHostDetector::add_finding(const SlowHost& host, Nanoseconds time) {

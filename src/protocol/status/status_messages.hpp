@@ -19,12 +19,13 @@ struct HostActivity {
   int late_rank = -1;               // The rank that was last most often, if that cost a noticeable time.
   std::uint8_t late_percent = 0;
   HostLoad load;
-  std::uint8_t stolen_percent = 0;      // The greatest share of its processor time that a hypervisor has taken lately.
-  std::optional<StageWork> stage_work;  // Only in a stage.
+  std::uint8_t stolen_percent = 0;  // The greatest share of its processor time that a hypervisor has taken lately.
+  bool is_in_stage = false;
+  StageWork stage_work{};  // Only in a stage. It is not optional, because Packed needs rows of one size.
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent,
-                    self.load, self.stolen_percent, self.stage_work);
+                    self.load, self.stolen_percent, self.is_in_stage, self.stage_work);
   }
 };
 

@@ -111,6 +111,7 @@ void TimedJob::monitor_host(SimulatedHost& host, double job_step_ms) {
   JobPerformance performance{.progress = {.completed_step_count = static_cast<std::uint64_t>(completed_step_count_),
                                           .step_count = step_count_}};
   HostActivity activity{.host_id = host_id, .phase = phase, .load = monitor.meter.get_load()};
+  activity.is_in_stage = is_in_stage;
   if (is_in_stage) activity.stage_work = measure_stage_work(host_id);
   monitor.node.observe_host(now, placement, activity, performance.progress);
   send_status(host_id);
