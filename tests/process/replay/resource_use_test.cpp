@@ -59,6 +59,14 @@ TEST_F(ResourceUse, VerificationReadsTheEventsAtMostTwice) {
   EXPECT_LE(verified_bytes, 3 * plain_bytes);
 }
 
+// The steps and the check of the new set read the events once each.
+TEST_F(ResourceUse, ARearrangementReadsTheEventsAtMostThreeTimes) {
+  ASSERT_EQ(run_on_machine("convert --generate 2000000 --ranks 512 --steps 40 shards").exit_status, 0);
+  const std::uint64_t read_bytes =
+      measure_command("replay -n 2 --partitions 512 --steps 41 --trades shards").read_bytes;
+  EXPECT_LE(read_bytes, 5 * sum_file_sizes(get_path(0, "shards")));
+}
+
 // Both files exceed the limit in line 65,538.
 TEST_F(KnownIssueResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
   const auto measure_refusal = [&](int row_count) {
