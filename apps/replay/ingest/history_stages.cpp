@@ -1,11 +1,9 @@
 #include "replay/ingest/history_stages.hpp"
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <utility>
 
-#include "base/column_codec.hpp"
 #include "replay/reconciliation/history_scan.hpp"
 
 namespace rankscan::replay {
@@ -15,8 +13,7 @@ namespace {
 constexpr std::size_t kBookChannel = 0;
 constexpr std::size_t kFileChannel = 1;
 
-constexpr std::uint64_t kEncodedHistoryBytes = 192;  // Before pack_columns. The work of a task follows from it.
-constexpr std::size_t kMaxTableBytes = 32 << 10;     // So that a table stays in the processor's cache.
+constexpr std::uint64_t kEncodedHistoryBytes = 192;
 // With more books, a task computes for longer than it reads, and needs tens of megabytes.
 constexpr std::size_t kFewBookCount = 2048;
 
@@ -28,47 +25,12 @@ struct BlockResult {
   static auto get_fields(auto& self) { return std::tie(self.fingerprinter, self.join_summary, self.has_error); }
 };
 
-// Encoded BookRanges of one block that have one length, as pack_columns returns them. Most of their bytes are equal.
-struct RangeTable {
-  std::uint32_t row_bytes = 0;
-  std::vector<std::byte> packed_rows;
-
-  static auto get_fields(auto& self) { return std::tie(self.row_bytes, self.packed_rows); }
-};
-
-void send_book_ranges(std::uint32_t block_index, std::vector<IndexedHistory> books, ShuffleWriter& writer) {
-  std::vector<std::vector<IndexedHistory*>> partitions(writer.get_partition_count(kBookChannel));
-  for (IndexedHistory& book : books) partitions[book.book % partitions.size()].push_back(&book);
-  for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
-    std::map<std::uint32_t, std::vector<std::byte>> tables;  // By the length of their rows.
-    const auto send_table = [&](std::uint32_t row_bytes, std::vector<std::byte>& rows) {
-      if (rows.empty()) return;
-      writer.append_record(kBookChannel, partition, RangeTable{row_bytes, pack_columns(rows, row_bytes)});
-      rows.clear();
-    };
-    for (IndexedHistory* const book : partitions[partition]) {
-      const std::vector<std::byte> row = encode_fields(BookRange{block_index, std::move(*book)});
-      const auto row_bytes = static_cast<std::uint32_t>(row.size());
-      std::vector<std::byte>& rows = tables[row_bytes];
-      rows.insert(rows.end(), row.begin(), row.end());
-      if (rows.size() >= kMaxTableBytes) send_table(row_bytes, rows);
-    }
-    for (auto& [row_bytes, rows] : tables) send_table(row_bytes, rows);
-  }
-}
-
-void append_book_ranges(const RangeTable& table, BookScanner& books) {
-  const auto rows = table.row_bytes == 0 ? std::nullopt : unpack_columns(table.packed_rows, table.row_bytes);
-  if (!rows) throw_corrupt_intermediate();
-  for (Bytes bytes = *rows; !bytes.empty();) books.append_range(take_intermediate<BookRange>(bytes));
-}
-
 BlockResult send_histories(const FinalBlocks& blocks, ShuffleWriter& writer) {
   const auto block_index = static_cast<std::uint32_t>(writer.get_task_index());
   const EditedBlock block = blocks.open_block(block_index, writer.get_context());
   BlockHistory history = summarize_block(block);
   if (history.error.has_error()) return {.join_summary = block.join_summary, .has_error = true};
-  send_book_ranges(block_index, std::move(history.books), writer);
+  for (IndexedHistory& book : history.books) writer.send_record(kBookChannel, BookRange{block_index, std::move(book)});
   writer.append_record(kFileChannel, 0, FileRangeHistory{block_index, history.file});
   return {history.fingerprinter, block.join_summary};
 }
@@ -97,8 +59,8 @@ class HistoryScan {
     const auto scan_partition = [&](const TaskContext& context) {
       BookScanner books(layout_, {context.task_index, partition_count}, end_block, accepted_blocks_);
       if (histories_) {
-        histories_->visit_records<RangeTable>(kBookChannel, context.task_index, context,
-                                              [&](const RangeTable& table) { append_book_ranges(table, books); });
+        histories_->visit_records<BookRange>(kBookChannel, context.task_index, context,
+                                             [&](const BookRange& range) { books.append_range(range); });
       }
       ScanResult result = books.finish_scan();
       if (context.task_index == 0) scan_files(end_block, context, result);

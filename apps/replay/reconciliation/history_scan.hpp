@@ -18,6 +18,7 @@ struct BookRange {
   std::uint32_t block_index = 0;
   IndexedHistory book;
 
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return book.book; }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.block_index, self.book),
                           PositionConstraints::get_effect_fields(self.book.history.position));
