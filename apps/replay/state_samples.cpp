@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "rankscan/builtin_operators.hpp"
+#include "replay/hash.hpp"
 #include "replay/state_words.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// Every rank holds all samples. They fit kMaxWordCount, unless that leaves fewer than kMinSampleCount.
+// Every host holds all samples. They fit kMaxWordCount, unless that leaves fewer than kMinSampleCount.
 constexpr std::uint64_t kMaxWordCount = 256 << 10;
 constexpr std::uint64_t kMinSampleCount = 8;
 constexpr std::uint64_t kMaxSampleCount = 1024;
@@ -36,20 +37,27 @@ void StateSamples::add_state(std::uint64_t step, std::uint64_t partition, const 
 }
 
 void StateSamples::add_sample(std::uint64_t position, const SequentialState& state) {
-  samples_[position] = encode_state(state);
+  const auto words = std::make_shared<const std::vector<std::uint64_t>>(encode_state(state));
+  samples_[position] = {words, *words};
 }
 
 // An absent sample is all zeros, and the copies of a present one are equal, so the maximum selects it.
-void StateSamples::share_samples(Communicator& communicator) {
-  std::vector<std::uint64_t> words(sample_count_ * sample_word_count_);
-  const auto get_words = [&](std::uint64_t index) {
-    return std::span(words).subspan(index * sample_word_count_, sample_word_count_);
-  };
-  for (const auto& [position, sample] : samples_) std::ranges::copy(sample, get_words(position / stride_).begin());
-  communicator.all_reduce(words, words, make_max_operator<std::uint64_t>()).throw_if_failed();
-  for (std::uint64_t index = 0; index < sample_count_; ++index) {
-    const std::span<const std::uint64_t> sample = get_words(index);
-    if (sample[0] != 0) samples_[get_position(index)].assign(sample.begin(), sample.end());
+void StateSamples::share_samples(Communicator& communicator, const std::string& cache_path) {
+  const std::uint64_t group_length = std::max<std::uint64_t>(kMaxWordCount / sample_word_count_, 1);
+  for (std::uint64_t first = 0; first < sample_count_; first += group_length) {
+    const std::uint64_t count = std::min(group_length, sample_count_ - first);
+    std::vector<std::uint64_t> words(count * sample_word_count_);
+    for (std::uint64_t index = 0; index < count; ++index) {
+      const auto sample = samples_.find(get_position(first + index));
+      if (sample != samples_.end()) std::ranges::copy(sample->second.elements, &words[index * sample_word_count_]);
+    }
+    communicator.all_reduce(words, words, make_max_operator<std::uint64_t>()).throw_if_failed();
+    const SharedArray<std::uint64_t> group = load_cached_array<std::uint64_t>(
+        cache_path, hash_long_bytes(std::as_bytes(std::span(words))), [&] { return std::move(words); });
+    for (std::uint64_t index = 0; index < count; ++index) {
+      const auto sample = group.elements.subspan(index * sample_word_count_, sample_word_count_);
+      if (sample[0] != 0) samples_[get_position(first + index)] = {group.owner, sample};
+    }
   }
 }
 
@@ -61,7 +69,7 @@ std::vector<std::uint64_t> StateSamples::list_positions() const {
 }
 
 SequentialState StateSamples::get_sample(std::uint64_t position) const {
-  return decode_state(samples_.at(position), book_count_);
+  return decode_state(samples_.at(position).elements, book_count_);
 }
 
 }  // namespace rankscan::replay

@@ -7,10 +7,12 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "rankscan/communicator.hpp"
 #include "replay/boundary_states.hpp"
+#include "replay/host_cache.hpp"
 #include "replay/input/partition.hpp"
 #include "replay/sequential_replay.hpp"
 
@@ -39,8 +41,8 @@ class StateSamples {
   // Requires is_sampled(position). The digest of `state` is not kept.
   void add_sample(std::uint64_t position, const SequentialState& state);
 
-  // Collective. Every rank gets the samples of all. Throws Error.
-  void share_samples(Communicator& communicator);
+  // Collective. Every rank gets the samples of all, in its host's cache. Throws Error.
+  void share_samples(Communicator& communicator, const std::string& cache_path);
 
   [[nodiscard]] std::vector<std::uint64_t> list_positions() const;  // Of the present samples, ascending.
   [[nodiscard]] SequentialState get_sample(std::uint64_t position) const;
@@ -56,7 +58,7 @@ class StateSamples {
   std::size_t sample_word_count_;
   std::uint64_t sample_count_;
   std::uint64_t stride_;
-  std::map<std::uint64_t, std::vector<std::uint64_t>> samples_;  // By position, as encode_state returns them.
+  std::map<std::uint64_t, SharedArray<std::uint64_t>> samples_;  // By position, as encode_state returns them.
 };
 
 }  // namespace rankscan::replay

@@ -14,8 +14,10 @@
 namespace rankscan::loop {
 
 inline constexpr std::size_t kShortValueBytes = 248;
+// Each rank keeps a buffer for its longest call.
+inline constexpr std::size_t kMaxPartBytes = std::size_t{1} << 20U;
 
-// Collective: returns the root's `value`. It takes a second call only if the encoding exceeds `expected_bytes`, which
+// Collective: returns the root's `value`. It takes further calls only if the encoding exceeds `expected_bytes`, which
 // is equal on all ranks. Throws Error if a call fails.
 template <typename Value>
 Value broadcast_fields(Communicator& communicator, const Value& value, int root,
@@ -33,8 +35,10 @@ Value broadcast_fields(Communicator& communicator, const Value& value, int root,
   communicator.broadcast(std::span(message).first(first_bytes), root).throw_if_failed();
   std::memcpy(&byte_count, message.data(), sizeof byte_count);
   message.resize(sizeof byte_count + byte_count);
-  if (byte_count > expected_bytes)
-    communicator.broadcast(std::span(message).subspan(first_bytes), root).throw_if_failed();
+  for (std::size_t offset = first_bytes; offset < message.size(); offset += kMaxPartBytes) {
+    const std::span part = std::span(message).subspan(offset, std::min(kMaxPartBytes, message.size() - offset));
+    communicator.broadcast(part, root).throw_if_failed();
+  }
   const Bytes bytes = std::span(message).subspan(sizeof byte_count);
   std::optional<Value> result = decode_fields<Value>(bytes);
   if (!result) throw std::runtime_error("the ranks run different versions of the step loop");

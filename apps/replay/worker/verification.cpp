@@ -197,7 +197,7 @@ std::optional<std::string> find_wrong_result(Communicator& communicator, const R
     if (checker.is_result_confirmed(tasks, result)) return std::nullopt;
   }
   // After a difference between the boundaries, the ranges only show its step and its book.
-  samples.share_samples(communicator);
+  samples.share_samples(communicator, config.input.cache_path);
   const RangeChecker checker(config, samples, result);
   std::optional<std::string> difference =
       checker.find_difference(run_checker(communicator, checker, std::move(options), on_read_error));
