@@ -15,10 +15,12 @@ namespace {
 
 constexpr unsigned kBlockNumberBits = 24;  // Of a block's id. The others are its part's id.
 
-// The rows of the input for each byte in the channels of the stage's shuffle. Many books or amendments only make their
+// The rows of the input for each byte in a channel of the stage's shuffle. Many books or amendments only make their
 // partitions longer.
-constexpr std::uint64_t kRowsForEachAmendmentByte = 32;
-constexpr std::uint64_t kRowsForEachNameByte = 256;
+constexpr std::uint64_t kRowsForEachChannelByte = 32;
+// A piece costs as much as several kilobytes, so a block with few books sends their names to few partitions.
+constexpr std::size_t kFewNameCount = 1024;
+constexpr std::size_t kFewNamePartitionStride = 8;
 
 // Sends the amendments of a part, and the first row of each book in each of its blocks.
 class PartSender {
@@ -28,11 +30,8 @@ class PartSender {
 
   void send_batch(std::size_t block_number, const BlockBatch& batch) {
     const std::uint64_t block_id = part_id_ << kBlockNumberBits | block_number;
-    if (batch.entry.first_row == 0) {
-      is_book_used_.clear();
-      used_book_count_ = 0;
-    }
-    send_names(block_id, batch);
+    if (batch.entry.first_row == 0) send_names();
+    collect_names(block_id, batch);
     for (const Amendment& amendment : batch.rows.get_amendments()) {
       NamedRow named{read_row(batch.rows, amendment.row)};
       named.row.index = batch.entry.first_row + amendment.row;
@@ -41,19 +40,29 @@ class PartSender {
     }
   }
 
+  // Of the latest block.
+  void send_names() {
+    const std::size_t stride = first_uses_.size() <= kFewNameCount ? kFewNamePartitionStride : 1;
+    for (const NameUse& use : first_uses_) {
+      const std::size_t partition = hash_book_name(use.name) % writer_.get_partition_count(kNameChannel);
+      writer_.append_record(kNameChannel, partition / stride * stride, use);
+    }
+    first_uses_.clear();
+    is_book_used_.clear();
+  }
+
  private:
-  void send_names(std::uint64_t block_id, const BlockBatch& batch) {
+  void collect_names(std::uint64_t block_id, const BlockBatch& batch) {
     const PackedBatch& rows = batch.rows;
     is_book_used_.resize(batch.book_names.size());
-    for (std::uint32_t row = 0; row < batch.entry.row_count && used_book_count_ < is_book_used_.size(); ++row) {
+    for (std::uint32_t row = 0; row < batch.entry.row_count && first_uses_.size() < is_book_used_.size(); ++row) {
       const std::uint32_t book = rows.get_book(row);
       if (is_book_used_[book] || (rows.get_action(row) != RowAction::kBook && !rows.find_amendment(row)->has_book)) {
         continue;
       }
       is_book_used_[book] = true;
-      ++used_book_count_;
-      writer_.send_record(kNameChannel, NameUse{batch.book_names[book], block_id, batch.entry.first_row + row,
-                                                rows.get_source_row(row).line});
+      first_uses_.push_back(
+          {batch.book_names[book], block_id, batch.entry.first_row + row, rows.get_source_row(row).line});
     }
   }
 
@@ -62,7 +71,7 @@ class PartSender {
   ShuffleWriter& writer_;
   // Of the current block.
   std::vector<bool> is_book_used_;
-  std::size_t used_book_count_ = 0;
+  std::vector<NameUse> first_uses_;
 };
 
 }  // namespace
@@ -127,9 +136,8 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
   }
   const std::uint64_t row_count = plan_.estimated_row_count;
   const std::uint64_t partition_bytes = plan_.limits.partition_bytes;
-  const std::size_t partition_count = count_partitions(row_count / kRowsForEachAmendmentByte, partition_bytes);
-  const ShuffleSize size{{partition_count, count_partitions(row_count / kRowsForEachNameByte, partition_bytes)},
-                         row_count * sizeof(std::uint64_t) / partition_count};
+  const std::size_t partition_count = count_partitions(row_count / kRowsForEachChannelByte, partition_bytes);
+  const ShuffleSize size{{partition_count, partition_count}, row_count * sizeof(std::uint64_t) / partition_count};
   // Any task can find the block of a key. Neighbouring parts mostly amend the same blocks, so they share a partition.
   const auto parse_task = [this, part_ids, partition_count](ShuffleWriter& writer) {
     const std::size_t task = writer.get_task_index();
@@ -143,9 +151,12 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
 PartSummary ParsedInput::parse_and_send(std::size_t part_id, std::size_t amendment_partition, ShuffleWriter& writer) {
   const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored != nullptr;
   PartSender sender(part_id, amendment_partition, writer);
-  return spool_.load_part(part_id, writer.get_context(), [&](std::size_t block_number, const BlockBatch& batch) {
-    if (!is_stored) sender.send_batch(block_number, batch);  // A stored file lists its books, and has no amendment.
-  });
+  PartSummary summary =
+      spool_.load_part(part_id, writer.get_context(), [&](std::size_t block_number, const BlockBatch& batch) {
+        if (!is_stored) sender.send_batch(block_number, batch);  // A stored file lists its books, and has no amendment.
+      });
+  if (!summary.blocks.empty()) sender.send_names();
+  return summary;
 }
 
 // Returns the part that the file needs next, if any.

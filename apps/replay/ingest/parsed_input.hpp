@@ -19,7 +19,7 @@ namespace rankscan::replay {
 
 // The channels of the parse's shuffles.
 inline constexpr std::size_t kAmendmentChannel = 0;
-inline constexpr std::size_t kNameChannel = 1;  // It has at most as many partitions.
+inline constexpr std::size_t kNameChannel = 1;  // A name can be in two partitions.
 
 // A row before the books are numbered.
 struct NamedRow {
@@ -43,7 +43,6 @@ struct NameUse {
   std::uint32_t row = 0;
   std::uint64_t line = 0;
 
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_book_name(name); }
   static auto get_fields(auto& self) { return std::tie(self.name, self.block_id, self.row, self.line); }
 };
 

@@ -258,6 +258,11 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
   const auto append_batch = [&](RowBatch& batch, std::span<const SourceRow> source_rows) {
     check_stop_request(context);
     builder.append_batch(batch, source_rows);
+    // No later row can remove a book. The numbering of the books names the row, unless the file is reversed.
+    if (builder.get_book_count() > kMaxBookCount) {
+      throw InputError(fmt::format("{}: the file exceeds the limit of {} books; split it by symbol", file.input.path,
+                                   kMaxBookCount));
+    }
     if (output && output->get_byte_count() > kMaxUncachedRowBytes * builder.get_row_count()) output->use_page_cache();
     if (output &&
         (builder.get_row_count() >= plan_.limits.block_row_count || output->get_byte_count() >= kMaxBlockBytes)) {
@@ -272,6 +277,8 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
   PartSummary summary =
       parse_part(file, state.part, schema_, options, append_batch,
                  hashes_file ? std::bind_front(&RangeHasher::append_bytes, &hasher) : InputObserver());
+  // A later round parses the range again, if the earlier ranges have no error.
+  if (state.part.is_speculative() && !summary.end_state) return {};  // The scratch directory's removal takes its files.
   if (output) finish_block();
   if (hashes_file) version.ranges.push_back({0, version.size, hasher.finish_range(path, version.size), signature});
   verify_file();

@@ -40,6 +40,7 @@ void BlockBuilder::renumber_books(RowBatch& batch) {
         if (book = books_by_name_.find(name); book == TextIndex::kAbsent) {
           book = static_cast<std::uint32_t>(index_.book_names.size());
           books_by_name_.insert(index_.book_names.emplace_back(name), 0, book);
+          if (all_books_.find(name) == TextIndex::kAbsent) all_books_.insert(name, 0, 0);
         }
       }
       event.book = book;

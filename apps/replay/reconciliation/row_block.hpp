@@ -89,6 +89,8 @@ class BlockBuilder {
   // Renumbers the books of `batch`. `source_rows` is as in BatchPacker::pack_batch.
   void append_batch(RowBatch& batch, std::span<const SourceRow> source_rows = {});
   [[nodiscard]] std::uint32_t get_row_count() const noexcept { return summary_.row_count; }
+  // Of the rows of all blocks so far.
+  [[nodiscard]] std::size_t get_book_count() const noexcept { return all_books_.size(); }
   // The block must have a row. The next batch begins another.
   [[nodiscard]] BlockSummary finish_block();
 
@@ -108,6 +110,7 @@ class BlockBuilder {
   std::function<void(const BlockBatch&)> visit_batch_;
   BatchPacker packer_;
   std::vector<ParserBooks> parsers_;  // By RowBatch::parser_index.
+  TextIndex all_books_;
   // Of the current block.
   KeyRangeBuilder key_ranges_;
   BlockSummary summary_;
