@@ -4,9 +4,11 @@
 
 #include <filesystem>
 
+#include "base/rank_placement.hpp"
 #include "cli/input_options.hpp"
 #include "cli/migration/stored_run.hpp"
 #include "cli/replay_identity.hpp"
+#include "launcher/launch_requirements.hpp"
 #include "rankscan/data_set.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/books_file.hpp"
@@ -60,7 +62,15 @@ void describe_machine(const LaunchOptions& launch, replay::ReplayConfig& config)
   config.input.host_count = launch.get_host_count();
   config.fits_timeout = launch.timeout_ns == 0;
   config.mean_machine_rank_count = (launch.rank_count + machine_count - 1) / machine_count;
-  config.machine_rank_count = launch.local_rank_count != 0 ? launch.local_rank_count : config.mean_machine_rank_count;
+  const int rank_count =
+      launch.local_rank_count != 0 ? launch.local_rank_count : static_cast<int>(config.mean_machine_rank_count);
+  const bool may_take_over = !launch.is_spare && job::apply_relocation_defaults(launch).takeover_after_ns != kNever;
+  config.machine.rank_count = rank_count;
+  config.machine.takeover_rank_count =
+      may_take_over ? count_ranks_after_takeover(launch.node_count, launch.rank_count, rank_count) - rank_count : 0;
+  config.machine.core_count = launcher::count_host_cores(launch);
+  config.machine.host_count = std::max(1, launch.virtual_node_count);
+  config.is_spare = launch.is_spare;
   config.available_memory_bytes = replay::read_available_memory();
 }
 
@@ -112,7 +122,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     prepare_trades(options.files, config);
   }
   config.opening_name = options.opening_path;
-  prepare_opening_books(options, input);
+  const std::size_t opening_book_count = prepare_opening_books(options, input);
   describe_machine(launch, config);
 
   std::optional<replay::EventSource> source;
@@ -121,11 +131,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     replay::check_input_against_books(*source, options.files.schema, options.opening_path,
                                       {0, source->get_event_count()});
   }
-  if (source) {
-    replay::check_job_memory({source->get_book_count(), config.machine_rank_count}, config.available_memory_bytes);
-  }
-  // The ranks check the memory too, which fails the whole job. A spare must not do that.
-  if (launch.is_spare) config.available_memory_bytes = UINT64_MAX;
+  config.min_book_count = source ? source->get_book_count() : opening_book_count;
+  replay::check_job_memory(config.min_book_count, config.machine, config.available_memory_bytes);
   launch.identity = make_replay_identity(config, delivered_files_ ? delivered_files_->get_input() : options.files,
                                          source ? &*source : nullptr);
   prepare_stored_run(config, launch.rank_count, source.has_value());
@@ -159,8 +166,8 @@ void PreparedInput::prepare_trades(const replay::TradeInput& files, replay::Repl
 }
 
 // The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
-void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
-  if (options.opening_path.empty()) return;
+std::size_t PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
+  if (options.opening_path.empty()) return 0;
   const replay::Schema& schema = options.files.schema;
   const std::vector<replay::BookRow> books = replay::read_books_file(
       options.opening_path, {schema.symbol_case, schema.decimal_separator, schema.date_layout,
@@ -168,6 +175,7 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, rep
   check_is_not_piped_closing_file(options, books);
   const std::string text = replay::format_books_file(books);
   config.opening_file = share_with_ranks(std::as_bytes(std::span(text)));
+  return books.size();
 }
 
 void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64_t rank_count, bool are_events_known) {

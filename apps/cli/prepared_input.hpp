@@ -39,7 +39,8 @@ class PreparedInput {
 
  private:
   void prepare_trades(const replay::TradeInput& files, replay::ReplayConfig& config);
-  void prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config);
+  // Returns their count.
+  std::size_t prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config);
   void prepare_stored_run(replay::ReplayConfig& config, std::uint64_t rank_count, bool are_events_known);
   // Returns the path of an unnamed file with these bytes.
   std::string share_with_ranks(Bytes bytes);

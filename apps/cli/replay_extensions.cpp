@@ -1,5 +1,6 @@
 #include "cli/replay_extensions.hpp"
 
+#include <algorithm>
 #include <memory>
 
 #include "replay/reconciliation/intermediate_codec.hpp"
@@ -29,6 +30,14 @@ agent::JobExtensions make_summary_extensions(const std::string& monitor_path) {
     if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
   };
   return {.read_result_summary = read_summary, .write_result_summary = write_summary};
+}
+
+std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor_path,
+                                                      const replay::ReplayConfig& config) {
+  return [get_monitor = open_lazily<replay::ReplayMonitor>(monitor_path), config] {
+    const std::uint64_t book_count = std::max(config.min_book_count, get_monitor().get_progress().book_count.load());
+    return replay::find_max_rank_count(book_count, config.machine, config.available_memory_bytes);
+  };
 }
 
 agent::NoticeHandlers make_notice_handlers(const std::string& channel_path,

@@ -53,7 +53,11 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--has-run", config.stored_run.has_run);
   visit("--has-event-set", config.stored_run.has_event_set);
   visit("--event-identity", config.stored_run.event_identity_hash);
-  visit("--machine-ranks", config.machine_rank_count);
+  visit("--machine-ranks", config.machine.rank_count);
+  visit("--takeover-ranks", config.machine.takeover_rank_count);
+  visit("--machine-cores", config.machine.core_count);
+  visit("--machine-hosts", config.machine.host_count);
+  visit("--spare", config.is_spare);
   visit("--available-memory", config.available_memory_bytes);
   visit("--opening-name", config.opening_name);
   visit("--verify", config.is_verified);
@@ -87,6 +91,11 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
       return replay::decode_trade_input(read_whole_file(path));
     };
     extensions.notices = make_notice_handlers(options.notice_path, read_input, options.config.io_timeout_ns);
+  }
+  const replay::ReplayConfig& config = options.config;
+  extensions.read_max_rank_count = make_rank_limit_reader(options.monitor_path, config);
+  if (config.input_form != replay::InputForm::kDirect || !config.output_directory.empty()) {
+    extensions.rank_descriptor_count = count_stage_descriptors(launch);
   }
   return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments), extensions);
 }

@@ -228,6 +228,7 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   launch.rank_count = launch.get_host_count();
   launch.identity = make_job_identity(resolved.get_input(), options);
   launch.may_reuse_identity = false;  // It does not cover the contents of the files.
+  extensions.rank_descriptor_count = count_stage_descriptors(launch);
   const int exit_status = launch_workers(launch, kConvertWorkerCommandName,
                                          {"--options=" + file.get_descriptor_path().string()}, extensions);
   if (exit_status == EXIT_SUCCESS && launch.node_count > 0)

@@ -11,6 +11,7 @@
 #include "agent/supervisor/report_filter.hpp"
 #include "cli/error_report.hpp"
 #include "common/worker_memory.hpp"
+#include "launcher/launch_requirements.hpp"
 #include "launcher/launcher.hpp"
 #include "system/file_descriptor.hpp"
 #include "system/system_error.hpp"
@@ -46,6 +47,15 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
       exit_status = get_exit_status(error);
     }
   });
+}
+
+std::size_t count_stage_descriptors(const job::LaunchOptions& options) {
+  constexpr std::size_t kFixedCount = 96;
+  constexpr std::size_t kCountPerCore = 6;
+  constexpr std::size_t kCountPerHost = 8;
+  constexpr int kMaxCountedHostCount = 64;  // Further connections replace idle ones.
+  return kFixedCount + kCountPerCore * launcher::count_host_cores(options) +
+         kCountPerHost * std::min(options.get_host_count() - 1, kMaxCountedHostCount);
 }
 
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,

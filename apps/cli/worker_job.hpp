@@ -15,6 +15,10 @@ namespace rankscan::cli {
 // all ranks, so each distinct exception is printed once for each launcher. Every rank still exits with its status.
 CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_status, std::function<int()> run_rank);
 
+// The file descriptors of a rank that leads stages on files, and stores output. Its caches of open files adapt to the
+// limit.
+[[nodiscard]] std::size_t count_stage_descriptors(const job::LaunchOptions& options);
+
 // Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
                    const agent::JobExtensions& extensions = {});

@@ -8,6 +8,7 @@
 
 #include "replay/export/export_plan.hpp"
 #include "replay/input/fee.hpp"
+#include "replay/job_size.hpp"
 #include "replay/surcharge.hpp"
 
 namespace rankscan::replay {
@@ -86,8 +87,10 @@ struct ReplayConfig {
 
   // The rest may differ between hosts.
   StoredRun stored_run{};
-  std::uint64_t machine_rank_count = 1;
+  MachineShare machine{};
+  std::uint64_t min_book_count = 0;                   // As far as the launcher knows. The ranks do not get it.
   std::uint64_t available_memory_bytes = UINT64_MAX;  // Before the ranks started.
+  bool is_spare = false;  // A lack of memory must not fail the job, so it only limits the host's ranks.
   bool is_verified = false;
   std::string opening_name;  // The path of --opening, for messages.
   std::string closing_path;

@@ -5,21 +5,36 @@
 #include <algorithm>
 #include <bit>
 #include <fstream>
+#include <functional>
 #include <string>
 
 #include "rankscan/affine.hpp"
 #include "replay/input/input_error.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr std::uint64_t kVectorsPerRank = 15;  // In the rank, and in its share of the host's shared memory.
+// For each book, private or shared. journal/decisions/memory-of-many-books.md has the measurements.
+constexpr std::uint64_t kRankBytes = 576;
+constexpr std::uint64_t kLaneBytes = 2560;
+constexpr std::uint64_t kLeaderBytes = 8192;
+constexpr std::uint64_t kTaskCoreBytes = 1024;
+constexpr std::uint64_t kHeadroomDivisor = 4;
+constexpr std::uint64_t kMaxRankCount = 1 << 24;
 constexpr std::uint64_t kLeastBytesPerSecond = 32 << 20;
 
 // Returns UINT64_MAX if the file is absent or says "max".
 std::uint64_t read_limit(const std::filesystem::path& path) {
   std::uint64_t limit = 0;
   return std::ifstream(path) >> limit ? limit : UINT64_MAX;
+}
+
+// `fits` is monotonic. Returns 0 if it is false for 1.
+std::uint64_t find_max_count(const std::function<bool(std::uint64_t)>& fits) {
+  std::uint64_t count = 0;
+  for (std::uint64_t step = kMaxRankCount; step > 0; step /= 2) count += fits(count + step) ? step : 0;
+  return count;
 }
 
 }  // namespace
@@ -30,15 +45,44 @@ std::chrono::seconds estimate_step_timeout(const JobSize& size) noexcept {
   return std::chrono::seconds(vector_count * size.book_count * sizeof(AffineMap) / kLeastBytesPerSecond);
 }
 
-void check_job_memory(const JobSize& size, std::uint64_t available_bytes) {
-  const std::uint64_t rank_bytes = kVectorsPerRank * size.book_count * sizeof(AffineMap);
-  if (rank_bytes * size.machine_rank_count > available_bytes) {
-    throw InputError(fmt::format(
-        "{} books on {} ranks of this machine need about {} MiB of memory, but {} MiB are available; use at most {} "
-        "ranks on it, or split the input by symbol",
-        size.book_count, size.machine_rank_count, rank_bytes * size.machine_rank_count >> 20U, available_bytes >> 20U,
-        available_bytes / rank_bytes));
-  }
+std::uint64_t estimate_memory(std::uint64_t book_count, const MachineShare& share, std::uint64_t rank_count) noexcept {
+  // The ranks of each takeover have their own lanes.
+  const std::uint64_t added_count = rank_count - std::min(rank_count, share.rank_count);
+  const std::uint64_t chunk_length = std::max<std::uint64_t>(share.takeover_rank_count, 1);
+  const std::uint64_t lane_count = std::min(rank_count - added_count, std::max(share.core_count, share.host_count)) +
+                                   std::min(added_count, share.core_count * ((added_count - 1) / chunk_length + 1));
+  const std::uint64_t bytes = book_count * (rank_count * kRankBytes + lane_count * kLaneBytes +
+                                            share.host_count * kLeaderBytes + share.core_count * kTaskCoreBytes);
+  return bytes + bytes / kHeadroomDivisor;
+}
+
+void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::uint64_t available_bytes) {
+  // As if all machines had proportionally fewer ranks.
+  const auto estimate_with = [&](std::uint64_t rank_count) {
+    MachineShare scaled = share;
+    scaled.rank_count = rank_count;
+    scaled.takeover_rank_count = (share.takeover_rank_count * rank_count + share.rank_count - 1) / share.rank_count;
+    return estimate_memory(book_count, scaled, rank_count + scaled.takeover_rank_count);
+  };
+  if (estimate_with(share.rank_count) <= available_bytes) return;
+  const std::uint64_t max_count = find_max_count(
+      [&](std::uint64_t count) { return count < share.rank_count && estimate_with(count) <= available_bytes; });
+  const std::string takeover =
+      share.takeover_rank_count == 0 ? "" : fmt::format(", and {} more after a takeover,", share.takeover_rank_count);
+  const std::string advice = max_count >= share.host_count
+                                 ? fmt::format("use at most {} ranks on each machine", max_count)
+                                 : "use a machine with more memory or fewer --cores";
+  throw InputError(
+      fmt::format("{} books on {} ranks of the machine {}{} need about {} MiB of memory, but {} MiB are available; {}, "
+                  "or split the "
+                  "input by symbol",
+                  book_count, share.rank_count, get_host_name(), takeover, estimate_with(share.rank_count) >> 20U,
+                  available_bytes >> 20U, advice));
+}
+
+std::uint64_t find_max_rank_count(std::uint64_t book_count, const MachineShare& share, std::uint64_t available_bytes) {
+  return find_max_count(
+      [&](std::uint64_t count) { return estimate_memory(book_count, share, count) <= available_bytes; });
 }
 
 std::uint64_t read_available_memory(const std::filesystem::path& root) {

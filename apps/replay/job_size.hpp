@@ -17,8 +17,22 @@ struct JobSize {
 // A timeout within which one core completes a step, the page faults of the first step included. 0 for short vectors.
 [[nodiscard]] std::chrono::seconds estimate_step_timeout(const JobSize& size) noexcept;
 
-// Throws an InputError with the numbers if the machine's ranks need more than `available_bytes`.
-void check_job_memory(const JobSize& size, std::uint64_t available_bytes);
+// One launcher's part of a job.
+struct MachineShare {
+  std::uint64_t rank_count = 1;           // At the start.
+  std::uint64_t takeover_rank_count = 0;  // That it gets from one lost machine.
+  std::uint64_t core_count = 1;
+  std::uint64_t host_count = 1;  // More only with virtual nodes.
+};
+
+// The peak of what grows with the books, with headroom, once the machine has `rank_count` ranks.
+[[nodiscard]] std::uint64_t estimate_memory(std::uint64_t book_count, const MachineShare& share,
+                                            std::uint64_t rank_count) noexcept;
+// Throws an InputError with the numbers if the machine needs more than `available_bytes` after one takeover.
+void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::uint64_t available_bytes);
+// The most ranks that takeovers may bring the machine to.
+[[nodiscard]] std::uint64_t find_max_rank_count(std::uint64_t book_count, const MachineShare& share,
+                                                std::uint64_t available_bytes);
 
 // The least of the memory that the kernel reports as available and the limits of this process's control groups.
 // `root` is where /proc and /sys are.

@@ -57,6 +57,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .contacts = network.contacts,
       .generate_random_id = generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};
+  formation.get_max_rank_count = options.get_max_rank_count;
   formation.durable_state = options.durable_state;
   formation.launcher_id = options.launcher_id;
   formation.force_new_job = job.is_new_job_forced;

@@ -56,6 +56,14 @@ void check_mapping_limits(int host_count) {
   const SharedMapping mapping(create_shared_memory(protocol::get_shared_region_bytes(config)));
 }
 
+std::uint64_t estimate_mapping_bytes(std::span<const int> ranks, const job::LaunchOptions& options, int core_count) {
+  protocol::EpochConfig config{.settings = {.host_count = options.get_host_count(), .has_mapping_limit = true},
+                               .endpoints = divide_into_endpoints(ranks, options.plan.is_flat, core_count)};
+  config.settings.plan = options.plan.settings;
+  config.endpoints.push_back({ranks.back() + 1, 1, 1, 1});  // Of another host.
+  return protocol::get_shared_region_bytes(config);
+}
+
 protocol::EpochSettings make_epoch_settings(const protocol::Membership& membership, int host,
                                             const protocol::Key& job_key, const protocol::LinkEmulation& link) {
   protocol::EpochSettings settings;

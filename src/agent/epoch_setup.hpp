@@ -15,6 +15,9 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
 // Throws Error(kResourceExhausted) unless this process can map the shared memory of one rank among `host_count` hosts.
 void check_mapping_limits(int host_count);
 
+// The size of the job's shared memory on a host with a mapping limit and these ascending ranks.
+std::uint64_t estimate_mapping_bytes(std::span<const int> ranks, const job::LaunchOptions& options, int core_count);
+
 // `host` is an index into membership.hosts. has_exclusive_cores is left false.
 protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
                                         const protocol::LinkEmulation& link);

@@ -32,6 +32,14 @@ constexpr int get_first_backup_host(int host_count, int home_host, int chunk_cou
   return is_far ? first_host : first_host + host_count / 2;
 }
 
+// The most ranks of a host that began with `local_rank_count`, once it has taken a chunk of one lost host. The other
+// hosts are assumed to have equal shares of the job's `rank_count`.
+constexpr int count_ranks_after_takeover(int host_count, int rank_count, int local_rank_count) {
+  if (host_count < 2 || local_rank_count >= rank_count) return local_rank_count;
+  const int lost_count = (rank_count - local_rank_count - 1) / (host_count - 1) + 1;
+  return local_rank_count + (lost_count - 1) / std::min(kMaxBackupChunkCount, host_count - 1) + 1;
+}
+
 // The backup of the rank at `local_rank` among the `local_rank_count` initial ranks of `home_host`. Those ranks form
 // contiguous chunks, one for each backup. A single host is its own backup.
 constexpr int get_backup_host(int host_count, int home_host, int local_rank_count, int local_rank) {

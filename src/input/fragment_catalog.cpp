@@ -5,12 +5,14 @@
 #include <system_error>
 
 #include "system/clock.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::input {
 namespace {
 
 // A shared directory has a cell file for each host.
 constexpr std::size_t kMaxOpenFileCount = 128;
+constexpr std::size_t kDescriptorShareDivisor = 8;  // A process reads several sets.
 // A piece has a few KiB, and a device has a limit on its operations too.
 constexpr std::uint64_t kDeviceReadBytes = 256 << 10U;
 constexpr std::size_t kFragmentsPerBucket = 2;
@@ -149,7 +151,10 @@ std::shared_ptr<const storage::DirectoryFile> FragmentCatalog::open_file(std::si
   }
   auto shared_file = std::make_shared<const storage::DirectoryFile>(std::move(*file));
   lock.lock();
-  if (open_files_.size() == kMaxOpenFileCount) open_files_.erase(open_files_.begin());
+  if (open_files_.size() >=
+      std::clamp<std::size_t>(get_descriptor_limit() / kDescriptorShareDivisor, 1, kMaxOpenFileCount)) {
+    open_files_.erase(open_files_.begin());
+  }
   return open_files_[file_index] = std::move(shared_file);
 }
 

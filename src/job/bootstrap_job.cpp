@@ -18,12 +18,6 @@ namespace {
 
 constexpr const char* kNoContribution = "-";
 
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
 // Ranks can share an agent if they share a kernel and a network namespace. RANKSCAN_HOST splits such a group.
 std::string get_machine_identity(const Environment& environment) {
   std::error_code error;

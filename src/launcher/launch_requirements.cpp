@@ -1,13 +1,92 @@
 #include "launcher/launch_requirements.hpp"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <numeric>
 
+#include "agent/epoch_setup.hpp"
 #include "agent/supervisor/rank_spawner.hpp"
 #include "base/duration.hpp"
+#include "base/rank_placement.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::launcher {
+namespace {
+
+// A rank has a thread for its output and one for its input. A host's leader has threads for tasks and connections.
+constexpr std::uint64_t kThreadsPerRank = 3;
+constexpr std::uint64_t kLeaderThreadCount = 32;
+constexpr std::uint64_t kLeaderThreadsPerCore = 4;
+constexpr std::uint64_t kPrivateAddressSpaceBytes = std::uint64_t{2} << 30U;  // Beside the shared memory.
+
+int get_initial_rank_count(const job::LaunchOptions& options) {
+  return options.local_rank_count > 0 ? options.local_rank_count
+                                      : (options.rank_count - 1) / options.get_host_count() + 1;
+}
+
+std::size_t count_descriptors(const job::LaunchOptions& options, std::size_t local_rank_count) {
+  constexpr std::size_t kFixedCount = 32;
+  // A connection; two pipes; and the sockets of the current and the next epoch.
+  const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
+  const std::size_t spawn_count =
+      options.is_output_labelled ? std::min(local_rank_count, agent::kMaxSpawnBatchSize) : 0;
+  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count,
+                                             std::size_t{2} * options.virtual_node_count);
+}
+
+// The directory of a process belongs to its user, and its `task` has two links beside one for each thread.
+std::uint64_t count_user_threads() {
+  std::uint64_t thread_count = 0;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+    struct stat status {};
+    if (::stat((entry.path() / "task").c_str(), &status) == 0 && status.st_uid == ::getuid() && status.st_nlink > 2) {
+      thread_count += status.st_nlink - 2;
+    }
+  }
+  return thread_count;
+}
+
+// The ranks that a host takes over come in chunks, and each chunk is an endpoint with its own shared memory.
+std::uint64_t estimate_mapping_bytes(const job::LaunchOptions& options, int core_count, int rank_count) {
+  const int initial_count = std::min(rank_count, get_initial_rank_count(options));
+  const int chunk_length = std::max(
+      1, count_ranks_after_takeover(options.get_host_count(), options.rank_count, initial_count) - initial_count);
+  std::vector<int> ranks(rank_count);
+  for (int index = 0; index < rank_count; ++index) {
+    ranks[index] = index < initial_count ? index : index + 1 + (index - initial_count) / chunk_length;
+  }
+  return agent::estimate_mapping_bytes(ranks, options, core_count);
+}
+
+// Returns an empty string if `limits` allow `rank_count` ranks on this host.
+std::string describe_excess(const job::LaunchOptions& options, const HostLimits& limits, int rank_count) {
+  const auto describe_need = [&](std::uint64_t need, const char* unit, const char* option, rlim_t limit) {
+    return need <= limit
+               ? ""
+               : fmt::format("{} ranks need {} {}, but ulimit {} allows {}", rank_count, need, unit, option, limit);
+  };
+  const bool is_mapping_limited = std::min(limits.address_space_bytes, limits.file_bytes) != RLIM_INFINITY;
+  const std::uint64_t mapping_bytes =
+      is_mapping_limited ? estimate_mapping_bytes(options, limits.core_count, rank_count) : 0;
+  const std::uint64_t thread_count =
+      kThreadsPerRank * rank_count + kLeaderThreadCount + kLeaderThreadsPerCore * limits.core_count;
+  for (const std::string& excess :
+       {describe_need(count_descriptors(options, rank_count), "file descriptors", "-Hn", limits.descriptor_count),
+        describe_need(thread_count, "further threads", "-u", limits.thread_count),
+        describe_need(mapping_bytes + kPrivateAddressSpaceBytes, "bytes of address space", "-v",
+                      limits.address_space_bytes),
+        describe_need(mapping_bytes, "bytes in one file", "-f", limits.file_bytes)}) {
+    if (!excess.empty()) return excess;
+  }
+  return "";
+}
+
+}  // namespace
 
 void validate_options(const job::LaunchOptions& options) {
   if (options.get_host_count() > options.rank_count) {
@@ -39,15 +118,40 @@ void validate_options(const job::LaunchOptions& options) {
 }
 
 std::size_t count_required_descriptors(const job::LaunchOptions& options) {
-  constexpr std::size_t kFixedCount = 32;
-  const std::size_t local_rank_count =
-      std::max(options.local_rank_count, (options.rank_count - 1) / options.get_host_count() + 1);
-  // A connection; two pipes; and the sockets of the current and the next epoch.
-  const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
-  const std::size_t spawn_count =
-      options.is_output_labelled ? std::min(local_rank_count, agent::kMaxSpawnBatchSize) : 0;
-  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count,
-                                             std::size_t{2} * options.virtual_node_count);
+  return count_descriptors(options, get_initial_rank_count(options));
+}
+
+int count_host_cores(const job::LaunchOptions& options) {
+  const auto allowed_count = static_cast<int>(get_allowed_cores().size());
+  return options.core_count > 0 ? std::min(options.core_count, allowed_count) : allowed_count;
+}
+
+HostLimits read_host_limits(const job::LaunchOptions& options) {
+  const auto read_limit = [](auto resource) {
+    rlimit limit{};
+    ::getrlimit(resource, &limit);
+    return limit;
+  };
+  // The limit on threads does not apply to root, and virtual nodes share it, so that no move changes their sum.
+  rlim_t thread_count = ::getuid() == 0 || options.node_count == 0 ? RLIM_INFINITY : read_limit(RLIMIT_NPROC).rlim_cur;
+  if (thread_count != RLIM_INFINITY) thread_count -= std::min<rlim_t>(thread_count, count_user_threads());
+  return {read_limit(RLIMIT_NOFILE).rlim_max, thread_count, read_limit(RLIMIT_AS).rlim_cur,
+          read_limit(RLIMIT_FSIZE).rlim_cur, count_host_cores(options)};
+}
+
+RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const HostLimits& limits) {
+  const int initial_count = get_initial_rank_count(options);
+  int rank_count = initial_count;
+  for (int max_count = options.rank_count; rank_count < max_count;) {
+    const int middle = std::midpoint(max_count, rank_count);
+    if (describe_excess(options, limits, middle).empty()) {
+      rank_count = middle;
+    } else {
+      max_count = middle - 1;
+    }
+  }
+  const int takeover_count = count_ranks_after_takeover(options.get_host_count(), options.rank_count, initial_count);
+  return {rank_count, rank_count < takeover_count ? describe_excess(options, limits, takeover_count) : ""};
 }
 
 }  // namespace rankscan::launcher

@@ -1,7 +1,10 @@
 // What the launch options require of each other and of the machine.
 #pragma once
 
+#include <sys/resource.h>
+
 #include <cstddef>
+#include <string>
 
 #include "job/job_options.hpp"
 
@@ -12,5 +15,27 @@ void validate_options(const job::LaunchOptions& options);
 
 // The most file descriptors that the launcher or one of its agents has open.
 [[nodiscard]] std::size_t count_required_descriptors(const job::LaunchOptions& options);
+
+// That the ranks of this launcher may use.
+[[nodiscard]] int count_host_cores(const job::LaunchOptions& options);
+
+struct HostLimits {
+  rlim_t descriptor_count = RLIM_INFINITY;
+  rlim_t thread_count = RLIM_INFINITY;  // That this user may still start.
+  rlim_t address_space_bytes = RLIM_INFINITY;
+  rlim_t file_bytes = RLIM_INFINITY;
+  int core_count = 1;
+};
+
+// Of this process, for a host with `options`.
+[[nodiscard]] HostLimits read_host_limits(const job::LaunchOptions& options);
+
+struct RankCapacity {
+  int rank_count = 0;
+  std::string requirement{};  // What a takeover of one host needs beyond the limits. It is empty if they suffice.
+};
+
+// The most ranks that a host can run. It is at least the host's initial count, and at most that of the job.
+[[nodiscard]] RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const HostLimits& limits);
 
 }  // namespace rankscan::launcher

@@ -99,10 +99,12 @@ class Launcher {
   [[nodiscard]] bool is_result_final(std::size_t index) const;
   void record_lost_output(std::size_t index, const std::string& agent_exit_message);
   void on_agent_exit(std::size_t index, ProcessExit exit);
+  [[nodiscard]] int get_max_rank_count() const;  // As in protocol::HostCapacity.
   void on_signal(int signal);
   void signal_agents(int signal) const;
 
   job::LaunchOptions options_;
+  RankCapacity capacity_ = compute_rank_capacity(options_, read_host_limits(options_));
   agent::RankCommand command_;
   agent::JobExtensions extensions_;
   protocol::Key key_;
@@ -136,7 +138,15 @@ Launcher::Launcher(job::LaunchOptions options, agent::RankCommand command, agent
                                       std::generic_category().message(error_number));
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
-  raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
+  raise_descriptor_limit(std::max(count_required_descriptors(options_), extensions_.rank_descriptor_count),
+                         fmt::format("{} ranks", options_.rank_count));
+  rlim_t& rank_descriptor_limit = command_.descriptor_limit.rlim_cur;
+  rank_descriptor_limit = std::max<rlim_t>(rank_descriptor_limit, extensions_.rank_descriptor_count);
+  if (!capacity_.requirement.empty() && !options_.is_spare &&
+      job::apply_relocation_defaults(options_).takeover_after_ns != kNever) {
+    print_diagnostic(fmt::format("warning: this host runs at most {} ranks, so a lost host may need a spare: {}",
+                                 capacity_.rank_count, capacity_.requirement));
+  }
   // The lock comes first: once a killed predecessor has released it, its agent no longer uses the port.
   if (options_.node_count > 0) {
     state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
@@ -277,12 +287,19 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
        .set_registry = set_registry_ ? &*set_registry_ : nullptr,
+       .get_max_rank_count = std::bind_front(&Launcher::get_max_rank_count, this),
        .launch_command = command_.arguments},
       command_,
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});
   if (host.termination) supervisor.abandon_host(*host.termination);
   if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());
   supervisor.run();
+}
+
+int Launcher::get_max_rank_count() const {
+  const std::uint64_t program_count = extensions_.read_max_rank_count ? extensions_.read_max_rank_count() : UINT64_MAX;
+  const auto count = static_cast<int>(std::clamp<std::uint64_t>(program_count, 1, capacity_.rank_count));
+  return count < options_.rank_count ? count : 0;
 }
 
 void Launcher::on_signal(int signal) {

@@ -1,7 +1,6 @@
 #include "storage/merged_output.hpp"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <numeric>
@@ -12,6 +11,7 @@
 
 #include "base/assert.hpp"
 #include "storage/format/commit_record.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -20,11 +20,7 @@ namespace {
 constexpr std::size_t kTotalBufferBytes = std::size_t{64} << 20U;
 
 // Leaves half of the descriptors to the program.
-std::size_t get_max_open_file_count() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur / 2;
-}
+std::size_t get_max_open_file_count() { return get_descriptor_limit() / 2; }
 
 std::string describe_directories(std::span<const Directory> directories) {
   return directories.size() == 1 ? directories.front().get_path()

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
@@ -146,6 +147,12 @@ bool has_runnable_thread(pid_t process) {
   return false;
 }
 
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 const std::string& get_boot_id() {
   static const std::string boot_id = [] {
     std::string text;
@@ -244,6 +251,12 @@ void set_allowed_cores(const std::vector<int>& cores, pid_t process) {
   CoreMask mask{};
   for (const int core : cores) CPU_SET_S(core, sizeof mask, mask.data());
   ::sched_setaffinity(process, sizeof mask, mask.data());
+}
+
+std::size_t get_descriptor_limit() noexcept {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose) {

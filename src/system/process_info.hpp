@@ -33,6 +33,8 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 // Equal for all processes of one running kernel, also in containers. Empty if /proc does not have it.
 const std::string& get_boot_id();
 
+std::string get_host_name();
+
 // See pidfd_open(2). On failure the result is closed, and errno is set.
 FileDescriptor open_process_descriptor(pid_t process);
 
@@ -72,6 +74,8 @@ std::vector<int> get_allowed_cores(pid_t process = 0);
 // `process` 0 is the calling thread. It has no effect if the kernel permits none of `cores`.
 void set_allowed_cores(const std::vector<int>& cores, pid_t process = 0);
 
+// The soft limit on open files.
+[[nodiscard]] std::size_t get_descriptor_limit() noexcept;
 // Raises the soft limit to the hard limit. Throws Error(kResourceExhausted) if that is below `required_count`.
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose);
 

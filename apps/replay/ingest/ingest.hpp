@@ -42,6 +42,8 @@ struct IngestOptions {
   std::filesystem::path temporary_directory{};
   // Called on one rank of each host, or on all. By default, the standard steps, or longer ones for many books.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
+  // Called on one rank of each host once the books of the trade files are numbered. It may throw InputError.
+  std::function<void(std::uint64_t book_count)> check_book_count{};
   bool has_given_step_count = false;  // The user has named the result of choose_step_count.
   // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
   // reads no event, and its result becomes IngestedInput::is_accepted.

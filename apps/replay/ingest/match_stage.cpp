@@ -280,6 +280,8 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
   input.remove_shuffles();
   const std::uint64_t row_count = layout.get_row_count();
   number_books(input.get_plan(), std::move(first_uses), layout, error);
+  const auto& check_book_count = stages.get_options().check_book_count;
+  if (check_book_count && !error.has_error()) check_book_count(layout.books.get_names().size());
   result.is_joined_by_block &= layout.get_row_count() == row_count;  // A dropped block has no task.
   return result;
 }

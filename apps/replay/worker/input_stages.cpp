@@ -30,9 +30,10 @@ InputStages::InputStages(Communicator& communicator, const ReplayConfig& config,
   trade_input_.on_notice = std::move(on_notice);
 }
 
-std::shared_ptr<const IngestedInput> InputStages::prepare_event_set() {
+std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(
+    const std::function<void(std::uint64_t)>& check_book_count) {
   const InputForm form = config_.input_form;
-  auto input = std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files()
+  auto input = std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files(check_book_count)
                                                      : form == InputForm::kShards       ? open_shards()
                                                                                         : import_legacy_shards());
   if (input->is_temporary) temporary_sets_.push_back(input->events);
@@ -80,7 +81,7 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .on_statistics = callbacks_.on_statistics};
 }
 
-IngestedInput InputStages::ingest_files() {
+IngestedInput InputStages::ingest_files(const std::function<void(std::uint64_t)>& check_book_count) {
   // The step loop tells a run of this job from another one, but only after the conversion has changed the directory.
   const bool has_unresumed_run = plan_.has_run != 0 && plan_.is_resumed == 0;
   if (has_unresumed_run && plan_.has_event_set == 0) {
@@ -108,6 +109,7 @@ IngestedInput InputStages::ingest_files() {
     return choose_default_step_count(config_.surcharge, event_count, std::max(book_count, opening_count),
                                      options.partition_count);
   };
+  options.check_book_count = check_book_count;
   options.accept_input = [&](const IngestedInput& input) {
     if (is_of_release_0_4(input.read_metadata()))
       trade_input_.on_notice(describe_release_0_4_input(options.directory.string()));

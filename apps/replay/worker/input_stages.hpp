@@ -20,8 +20,9 @@ class InputStages {
               TaskOptions callbacks, std::function<void(std::string_view)> on_notice);
 
   // Collective. The set has config.step_count steps and config.partition_count partitions, unless those are 0.
-  // Throws Error or InputError on all ranks.
-  [[nodiscard]] std::shared_ptr<const IngestedInput> prepare_event_set();
+  // Throws Error or InputError on all ranks. `check_book_count` is that of IngestOptions.
+  [[nodiscard]] std::shared_ptr<const IngestedInput> prepare_event_set(
+      const std::function<void(std::uint64_t)>& check_book_count);
   // Collective. Compares the trade files of each host that has got its ranks after the conversion. Throws Error.
   void compare_late_copies();
   [[nodiscard]] const std::vector<std::byte>& get_file_versions() const { return file_versions_; }
@@ -30,7 +31,7 @@ class InputStages {
 
  private:
   [[nodiscard]] bool has_other_launchers() const { return !notice_path_.empty(); }
-  [[nodiscard]] IngestedInput ingest_files();
+  [[nodiscard]] IngestedInput ingest_files(const std::function<void(std::uint64_t)>& check_book_count);
   [[nodiscard]] IngestedInput open_shards();
   [[nodiscard]] IngestedInput import_legacy_shards();
   [[nodiscard]] std::uint64_t select_step_count(const IngestedInput& input) const;

@@ -47,6 +47,12 @@ double ReplayMonitor::get_recovery_seconds() const noexcept {
          (progress_.is_recovering ? get_elapsed_seconds() - progress_.furthest_seconds : 0);
 }
 
+void ReplayMonitor::check_book_count(std::uint64_t book_count, const ReplayConfig& config) {
+  if (book_count <= progress_.book_count) return;
+  if (!config.is_spare) check_job_memory(book_count, config.machine, config.available_memory_bytes);
+  progress_.book_count = book_count;
+}
+
 void ReplayMonitor::write_result(const std::string& text) {
   if (text.size() > progress_.max_result_bytes) {
     throw std::length_error(

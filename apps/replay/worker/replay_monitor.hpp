@@ -16,6 +16,7 @@
 #include "common/worker_memory.hpp"
 #include "rankscan/step_program.hpp"
 #include "rankscan/tasks.hpp"
+#include "replay/config.hpp"
 #include "system/file_descriptor.hpp"
 
 namespace rankscan::replay {
@@ -84,6 +85,7 @@ struct ReplayProgress {
   std::atomic<int> notice_printer;  // Likewise.
   std::atomic<std::uint64_t> total_step_count;
   std::atomic<std::uint64_t> partition_count;
+  std::atomic<std::uint64_t> book_count;  // The greatest that has passed check_book_count.
   std::atomic<std::uint64_t> first_step;
   std::atomic<std::uint64_t> step_count;
   std::atomic<std::uint64_t> saved_step_count;
@@ -165,6 +167,8 @@ class ReplayMonitor {
   // Of the stages that have tasks.
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_idle_seconds() const;
   // Every rank calls it before the steps.
+  // Throws InputError if the books exceed the memory, except on a spare. Otherwise they limit this host's takeovers.
+  void check_book_count(std::uint64_t book_count, const ReplayConfig& config);
   void set_loop_size(std::uint64_t step_count, std::uint64_t partition_count) noexcept {
     progress_.total_step_count = step_count;
     progress_.partition_count = partition_count;

@@ -114,7 +114,8 @@ class ReplayWorker {
       if (monitor_.claim_notices(communicator_.rank())) print_diagnostic(notice);
     };
     input_stages_.emplace(communicator_, config_, plan, options_.notice_path, make_stage_callbacks(), print_notice);
-    config_.input.event_set = input_stages_->prepare_event_set();
+    config_.input.event_set = input_stages_->prepare_event_set(
+        [this](std::uint64_t book_count) { monitor_.check_book_count(book_count, config_); });
     config_.step_count = config_.input.event_set->events.get_step_count();
     config_.partition_count = config_.input.event_set->events.get_partition_count();
   }
@@ -221,8 +222,7 @@ class ReplayWorker {
     const std::uint64_t recovery_count = communicator_.get_recovery_count();
     if (std::exchange(started_recovery_count_, recovery_count) == recovery_count) return;
     release_freed_memory();
-    check_job_memory({rules_->get_source().get_book_count(), config_.machine_rank_count},
-                     config_.available_memory_bytes);
+    monitor_.check_book_count(rules_->get_source().get_book_count(), config_);
     if (is_reporter_) claim_reporting();
     agree_on_verification();
     claim_reporting();

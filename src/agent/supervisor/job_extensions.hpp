@@ -1,6 +1,8 @@
 // What a subcommand whose ranks run its own program adds to the launcher. All of it is optional.
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -16,6 +18,9 @@ struct JobExtensions {
   std::function<void(const std::string&)> write_result_summary;
   std::optional<std::string> executable;  // If given, the first argument is only the ranks' argv[0].
   std::optional<NoticeHandlers> notices;  // Only for a launcher with one agent.
+  // The most ranks that the program's memory allows on this host, as far as it is known. It runs in an agent, too.
+  std::function<std::uint64_t()> read_max_rank_count;
+  std::size_t rank_descriptor_count = 0;  // That one rank needs, if the launcher knows the program.
 };
 
 }  // namespace rankscan::agent

@@ -63,6 +63,7 @@ void Formation::set_state(Nanoseconds now, HostState state) {
 
 HostResponse Formation::make_response() {
   HostResponse response{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
+  if (options_.get_max_rank_count) response.capacity.max_rank_count = options_.get_max_rank_count();
   if (options_.self.host_id < kFirstSpareHostId || store_.get_state().was_voter) {
     response.role = is_spare() && store_.has_kept_state(membership_->job_id) ? HostRole::kReturned : HostRole::kLearner;
   }

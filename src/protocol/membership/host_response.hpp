@@ -58,12 +58,12 @@ struct HostState {
   }
 };
 
-// Constant for an agent.
 struct HostCapacity {
-  int requested_rank_count = 0;  // --local-ranks, or 0.
+  int requested_rank_count = 0;  // --local-ranks, or 0. It is constant for an agent.
+  int max_rank_count = 0;        // That the host's limits allow, or 0 if they allow all ranks of the job.
 
   bool operator==(const HostCapacity&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count); }
+  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.max_rank_count); }
 };
 
 enum class HostRole : std::uint8_t {

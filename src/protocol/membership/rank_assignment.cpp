@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 #include <deque>
 #include <numeric>
 #include <span>
@@ -108,10 +109,49 @@ void move_share_to_host(int host_id, const std::vector<int>& initial_rank_counts
   }
 }
 
+int get_rank_limit(const RankLimits& limits, int host_id) {
+  const auto limit = limits.find(host_id);
+  return limit == limits.end() ? INT_MAX : limit->second;
+}
+
+// Passes the new ranks that exceed a host's limit to those of `receiver_ids` with the fewest ranks, in long ranges.
+// Returns false if they have no room.
+bool move_excess_ranks(const std::vector<int>& current_hosts, const RankLimits& limits,
+                       const std::set<int>& receiver_ids, std::vector<int>& rank_hosts) {
+  std::map<int, int> counts;
+  for (const int host_id : rank_hosts) ++counts[host_id];
+  const auto get_room = [&](int host_id) { return get_rank_limit(limits, host_id) - counts[host_id]; };
+  int receiver_id = kNoHost;
+  for (std::size_t rank = rank_hosts.size(); rank-- > 0;) {
+    int& host_id = rank_hosts[rank];
+    if (host_id == current_hosts[rank] || get_room(host_id) >= 0) {
+      receiver_id = kNoHost;
+      continue;
+    }
+    if (receiver_id == kNoHost || get_room(receiver_id) <= 0) {
+      const auto receiver =
+          std::ranges::min_element(receiver_ids, {}, [&](int id) { return get_room(id) > 0 ? counts[id] : INT_MAX; });
+      if (receiver == receiver_ids.end() || get_room(*receiver) <= 0) return false;
+      receiver_id = *receiver;
+    }
+    --counts[host_id];
+    ++counts[host_id = receiver_id];
+  }
+  return true;
+}
+
 // `rank_hosts` are hosts of `current`, or among `spares`.
-std::optional<Membership> build_placement(const Membership& current, const std::vector<int>& rank_hosts,
-                                          const ResponseList& spares, const std::set<int>& unavailable_ids) {
-  if (rank_hosts == current.list_rank_hosts()) return std::nullopt;
+std::optional<Membership> build_placement(const Membership& current, std::vector<int> rank_hosts,
+                                          const ResponseList& spares, const std::set<int>& unavailable_ids,
+                                          const RankLimits& limits, const std::set<int>& lost_ids = {}) {
+  const std::vector<int> current_hosts = current.list_rank_hosts();
+  std::set<int> receiver_ids(rank_hosts.begin(), rank_hosts.end());
+  for (const HostResponse* spare : spares) receiver_ids.insert(spare->peer.host_id);
+  std::erase_if(receiver_ids,
+                [&](int host_id) { return unavailable_ids.contains(host_id) || lost_ids.contains(host_id); });
+  if (!move_excess_ranks(current_hosts, limits, receiver_ids, rank_hosts) || rank_hosts == current_hosts) {
+    return std::nullopt;
+  }
   std::map<int, Peer> peers;
   for (const auto* list : {&current.former_hosts, &current.hosts}) {
     for (const Peer& peer : *list) peers[peer.host_id] = peer;
@@ -182,20 +222,23 @@ void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vecto
 }
 
 std::optional<Membership> reassign_ranks(const Membership& current, const LostHosts& lost_hosts,
-                                         const ResponseList& spares) {
+                                         const ResponseList& spares, const RankLimits& limits) {
   std::vector<int> rank_hosts = current.list_rank_hosts();
   std::set<int> spare_ids;
   auto lost_id = lost_hosts.for_spares.begin();
   for (const HostResponse* spare : spares) {
     spare_ids.insert(spare->peer.host_id);
     if (lost_id == lost_hosts.for_spares.end()) continue;
+    const bool has_room = std::ranges::count(rank_hosts, *lost_id) <= get_rank_limit(limits, spare->peer.host_id);
+    if (!has_room && !lost_hosts.for_survivors.contains(*lost_id)) continue;
     std::ranges::replace(rank_hosts, *lost_id++, spare->peer.host_id);
   }
   move_ranks_to_survivors(current.initial_rank_counts, lost_hosts, spare_ids, rank_hosts);
-  return build_placement(current, rank_hosts, spares, lost_hosts.unavailable_ids);
+  return build_placement(current, rank_hosts, spares, lost_hosts.unavailable_ids, limits, lost_hosts.for_spares);
 }
 
-std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts) {
+std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts,
+                                        const RankLimits& limits) {
   const auto node_count = static_cast<int>(current.initial_rank_counts.size());
   if (node_count == 0) return std::nullopt;
   std::set<int> vacant_ids;  // The hosts that have no block yet.
@@ -220,10 +263,11 @@ std::optional<Membership> restore_ranks(const Membership& current, const Respons
   for (const int host_id : vacant_ids) {
     if (host_id >= kFirstAddedHostId) move_share_to_host(host_id, current.initial_rank_counts, rank_hosts);
   }
-  return build_placement(current, rank_hosts, idle_hosts, {});
+  return build_placement(current, rank_hosts, idle_hosts, {}, limits);
 }
 
-std::optional<Membership> spread_ranks(const Membership& current, const ResponseList& idle_hosts) {
+std::optional<Membership> spread_ranks(const Membership& current, const ResponseList& idle_hosts,
+                                       const RankLimits& limits) {
   if (current.initial_rank_counts.empty()) return std::nullopt;
   std::vector<int> rank_hosts = current.list_rank_hosts();
   std::vector<int> host_ids;
@@ -232,7 +276,7 @@ std::optional<Membership> spread_ranks(const Membership& current, const Response
   for (const HostResponse* host : idle_hosts) host_ids.push_back(host->peer.host_id);
   // With fewer ranks than hosts, whole blocks could leave a current host without a rank.
   if (host_ids.size() <= rank_hosts.size()) {
-    if (const auto restored = restore_ranks(current, idle_hosts)) rank_hosts = restored->list_rank_hosts();
+    if (const auto restored = restore_ranks(current, idle_hosts, limits)) rank_hosts = restored->list_rank_hosts();
   }
   std::map<int, int> rank_counts;
   for (const int host_id : rank_hosts) ++rank_counts[host_id];
@@ -249,7 +293,7 @@ std::optional<Membership> spread_ranks(const Membership& current, const Response
       ++rank_count;
     }
   }
-  return build_placement(current, rank_hosts, idle_hosts, {});
+  return build_placement(current, rank_hosts, idle_hosts, {}, limits);
 }
 
 std::map<int, double> compute_rank_loads(const Membership& membership) {

@@ -44,6 +44,16 @@ Relocation PollResult::get_relocation() const {
   return relocation;
 }
 
+RankLimits PollResult::list_rank_limits() const {
+  RankLimits limits;
+  for (const ResponseList* responses : {&hosts, &spares}) {
+    for (const HostResponse* response : *responses) {
+      if (const int count = response->capacity.max_rank_count; count > 0) limits[response->peer.host_id] = count;
+    }
+  }
+  return limits;
+}
+
 bool keeps_all_output(const Membership& current, const PollResult& poll_result) {
   std::set<std::uint64_t> draining_ids;
   std::set<std::uint64_t> remaining_ids;
@@ -86,7 +96,8 @@ std::optional<Membership> move_ranks(const Membership& current, const PolicyStat
     const HostCondition& condition = response->state.condition;
     if (condition.is_draining || condition.has_failed_disk) lost_hosts.unavailable_ids.insert(response->peer.host_id);
   }
-  std::optional<Membership> next = reassign_ranks(current, lost_hosts, list_usable_spares(state, poll_result));
+  std::optional<Membership> next =
+      reassign_ranks(current, lost_hosts, list_usable_spares(state, poll_result), poll_result.list_rank_limits());
   if (!next || !next->has_required_node_ranks()) return std::nullopt;
   next->policy = state;
   std::erase_if(next->policy.silent_hosts, [&](const SilentHost& host) { return !next->find_host(host.host_id); });

@@ -16,6 +16,7 @@ struct PollResult {
 
   // The greatest of `hosts`.
   [[nodiscard]] Relocation get_relocation() const;
+  [[nodiscard]] RankLimits list_rank_limits() const;
 };
 
 // Returns false if the draining hosts have the last responding copy of a finished loop's output.

@@ -195,8 +195,9 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
     return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;
   });
   if (idle_hosts.empty()) return std::nullopt;
+  const RankLimits limits = poll_result.list_rank_limits();
   std::optional<Membership> next =
-      request->is_required ? spread_ranks(current, idle_hosts) : restore_ranks(current, idle_hosts);
+      request->is_required ? spread_ranks(current, idle_hosts, limits) : restore_ranks(current, idle_hosts, limits);
   if (!next) return std::nullopt;
   next->policy = state;
   int cost_factor = 1;

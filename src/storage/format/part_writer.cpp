@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -13,6 +14,13 @@ namespace {
 constexpr std::size_t kMaxOpenPartCount = 4;
 // For the partitions of one file of kCombined. Catalogs and readers keep an entry for each of its blocks.
 constexpr std::uint64_t kMaxCombinedBytes = std::uint64_t{64} << 20U;
+
+// The open files take at most a quarter of the descriptors.
+std::size_t get_max_open_partition_count() {
+  static const auto count =
+      std::min<std::size_t>(PartWriter::kMaxOpenPartitionCount, get_descriptor_limit() / 4 / kMaxOpenPartCount);
+  return count;
+}
 
 FileStatus read_part_status(const Directory& directory, const std::string& name) try {
   return directory.read_status(name).value_or(FileStatus());
@@ -33,7 +41,7 @@ void PartWriter::append_block(BlockBuffer& block, std::uint32_t partition, std::
   OpenPart& part = select_part(is_combined ? combined_parts_[combined_key] : parts_[{partition_count, partition}], name,
                                block.get_steps().begin);
   const bool keeps_file_open =
-      name.kind == PartKind::kOutput && partition - parts_.begin()->first.second < kMaxOpenPartitionCount;
+      name.kind == PartKind::kOutput && partition - parts_.begin()->first.second < get_max_open_partition_count();
   if (settings_.uses_direct_io && !is_combined && (!keeps_file_open || part.status.byte_count == 0))
     part.file->request_direct_io();
   const BlockHeader header{.group_host_count = static_cast<std::uint16_t>(settings_.run.group_host_count),

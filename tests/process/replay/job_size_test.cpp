@@ -31,14 +31,24 @@ TEST(JobSize, ManyBooksFinishWithDefaultOptions) {
 }
 
 TEST(JobSize, AJobThatExceedsTheMemoryIsRefusedWithTheNumbers) {
-  EXPECT_NO_THROW(replay::check_job_memory({60'000, 192}, std::uint64_t{32} << 30U));
-  EXPECT_THAT(
-      [] {
-        replay::check_job_memory({60'000, 192}, std::uint64_t{8} << 30U);
-      },
-      testing::ThrowsMessage<replay::InputError>(
-          HasSubstr("60000 books on 192 ranks of this machine need about 21093 MiB of memory, but 8192 MiB are "
-                    "available; use at most 74 ranks")));
+  const auto refuse_share = [](const replay::MachineShare& share, std::uint64_t available_bytes) -> std::string {
+    try {
+      replay::check_job_memory(65'536, share, available_bytes);
+      return "";
+    } catch (const replay::InputError& error) {
+      return error.what();
+    }
+  };
+  EXPECT_EQ(refuse_share({64, 16, 2}, std::uint64_t{7} << 30U), "");
+  constexpr std::uint64_t kSmallBytes = std::uint64_t{4} << 30U;
+  const std::string message = refuse_share({64, 16, 2}, kSmallBytes);
+  EXPECT_THAT(message,
+              testing::MatchesRegex("65536 books on 64 ranks of the machine .*, and 16 more after a takeover, need "
+                                    "about [0-9]+ MiB of memory, but 4096 MiB are available; .*"));
+  const std::uint64_t count = std::stoull(find_matches(message, R"(at most (\d+) ranks)").at(0));
+  EXPECT_EQ(refuse_share({count, (count + 3) / 4, 2}, kSmallBytes), "");
+  EXPECT_NE(refuse_share({count + 1, (count + 4) / 4, 2}, kSmallBytes), "");
+  EXPECT_THAT(refuse_share({64, 16, 2}, 100 << 20), HasSubstr("use a machine with more memory"));
   // Without its key file the job cannot start a rank, even if the check is broken.
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "trades.bin";
@@ -51,7 +61,7 @@ TEST(JobSize, AJobThatExceedsTheMemoryIsRefusedWithTheNumbers) {
 }
 
 // The book count of delivered files is known only in the job. A stand-in for /proc/meminfo shows 100 MiB.
-TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItsFirstStep) {
+TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItPacksThem) {
   const TemporaryDirectory directory;
   const std::string memory_path = directory.get_path() / "meminfo";
   std::ofstream(memory_path) << "MemAvailable: 102400 kB\n";
@@ -59,10 +69,12 @@ TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItsFirstStep) {
   if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount in a user namespace";
   const ProcessResult result =
       Subprocess(make_isolated_command(
-                     setup, make_rankscan_command("replay -n 2", {"--trades", write_trades_of_many_books(directory)})))
+                     setup, make_rankscan_command("replay -n 2", {"--trades", write_trades_of_many_books(directory),
+                                                                  "--output", directory.get_path() / "output"})))
           .wait();
   EXPECT_EQ(result.exit_status, 1) << result;
-  EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 2 ranks of this machine need about 219 MiB"));
+  EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 2 ranks of the machine"));
+  EXPECT_FALSE(exists(directory.get_path() / "output/events"));
 }
 
 TEST(JobSize, OnlyLongVectorsExtendTheTimeout) {

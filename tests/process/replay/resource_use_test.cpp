@@ -1,6 +1,4 @@
-// Memory, disk space and reads should grow no faster than a job needs. See journal/bugs/tests/open-bugs.md.
-#include <gtest/gtest-spi.h>
-
+// Memory, disk space and reads should grow no faster than a job needs.
 #include <random>
 
 #include "replay/host_directories.hpp"
@@ -48,8 +46,6 @@ class ResourceUse : public HostDirectories {
   }
 };
 
-using KnownIssueResourceUse = ResourceUse;
-
 TEST_F(ResourceUse, VerificationReadsTheEventsAtMostTwice) {
   write_file({0}, "trades.csv", make_trades(0, 400'000));
   ASSERT_EQ(run_on_machine("convert trades.csv shards --ranks 256 --steps 40").exit_status, 0);
@@ -68,7 +64,7 @@ TEST_F(ResourceUse, ARearrangementReadsTheEventsAtMostThreeTimes) {
 }
 
 // Both files exceed the limit in line 65,538.
-TEST_F(KnownIssueResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
+TEST_F(ResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
   const auto measure_refusal = [&](int row_count) {
     write_rows("account,symbol,side,quantity,price", row_count,
                [](int row) { return fmt::format("C{},ACME,buy,1,1", row); });
@@ -76,7 +72,7 @@ TEST_F(KnownIssueResourceUse, TheRowsAfterTooManyBooksAreNotStored) {
   };
   const std::uint64_t short_file_bytes = measure_refusal(70'000);
   const std::uint64_t long_file_bytes = measure_refusal(400'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(long_file_bytes, short_file_bytes * 3 / 2), "long_file_bytes");
+  EXPECT_LE(long_file_bytes, short_file_bytes * 3 / 2);
 }
 
 TEST_F(ResourceUse, AMergeByTimeDoesNotHoldAllLongRowsAtOnce) {
@@ -154,6 +150,43 @@ TEST_F(ResourceUse, ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace) {
   EXPECT_LE(row_bytes, 250 / 2);  // Several hosts keep two copies.
 }
 
+// A compressed file has one parser, which would otherwise hold all names.
+TEST_F(ResourceUse, TooManyBooksAreRefusedUnderAMemoryLimit) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer needs memory of its own";
+#endif
+  write_rows("account,symbol,side,quantity,price", 2'000'000,
+             [](int row) { return fmt::format("C{},A,buy,1,1", row); });
+  ASSERT_EQ(Subprocess({"gzip", "-1", get_path(0, "trades.csv")}).wait().exit_status, 0);
+  wrappers_[0] = {"prlimit", "--data=400000000"};
+  const std::string words = "replay -n 1 --cores 1 --trades trades.csv.gz";
+  EXPECT_THAT(run_on_machine(words).standard_error, testing::ContainsRegex("line 65538: .*limit of 65536 books"));
+  EXPECT_THAT(run_on_machine(words + " --row-order reverse").standard_error,
+              testing::HasSubstr("limit of 65536 books"));
+  EXPECT_EQ(run_on_machine(words + " --where account=C1999999").exit_status, 0);
+}
+
+// Each file is a block with all books.
+TEST_F(ResourceUse, TheSummariesOfABlocksBooksAreCompressed) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  constexpr int kBookCount = 4096;
+  constexpr int kFileCount = 4;
+  std::string words = "replay -n 1 --output output --trades";
+  for (int file = 0; file < kFileCount; ++file) {
+    write_rows("time,trade id,symbol,side,quantity,price", kBookCount, [&](int row) {
+      return fmt::format("2031-03-14T10:00:0{0}.{1:06}Z,T{0}{1:04},S{2},buy,{3},1", file, row, row * 77 % kBookCount,
+                         row % 97 + 1);
+    });
+    rename(get_path(0, "trades.csv"), get_path(0, fmt::format("{}.csv", file)));
+    words += fmt::format(" {}.csv", file);
+  }
+  set_fault({0}, {"block", "write", "/output/events/"});
+  start_command(0, words);
+  ASSERT_TRUE(wait_for_fault());
+  const fs::path scratch = get_path(0, "output/events.tmp");
+  EXPECT_LE((sum_file_sizes(scratch) - sum_file_sizes(scratch / "rows")) / (kFileCount * kBookCount), 64U);
+}
+
 TEST_F(ResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
 #ifdef RANKSCAN_HAS_SANITIZERS
   GTEST_SKIP() << "not applicable: a sanitizer keeps freed memory";
@@ -178,8 +211,7 @@ TEST_F(ResourceUse, OnlyAHostsLeaderHoldsTheTablesOfAllBooks) {
   EXPECT_LE(added_mib, 16);
 }
 
-// A rank keeps the files of up to 64 partitions open.
-TEST_F(KnownIssueResourceUse, TheDescriptorLimitThatTheLauncherNamesSuffices) {
+TEST_F(ResourceUse, TheDescriptorLimitThatTheLauncherNamesSuffices) {
 #ifdef RANKSCAN_HAS_SANITIZERS
   GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
 #endif
@@ -190,7 +222,7 @@ TEST_F(KnownIssueResourceUse, TheDescriptorLimitThatTheLauncherNamesSuffices) {
   };
   const ProcessResult result =
       run_with_limit(find_matches(run_with_limit("20").standard_error, R"(require (\d+))").at(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Too many open files");
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 }  // namespace

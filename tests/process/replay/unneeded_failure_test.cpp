@@ -39,19 +39,5 @@ TEST_F(KnownIssueReplayJob, AnInvalidRowGivesOnlyItsOwnMessage) {
                           "is not restarted");
 }
 
-// Host 0 has the limit that its launcher requires, and host 1 could take all ranks.
-TEST_F(KnownIssueReplayJob, ATakeoverRespectsTheDescriptorLimitOfEachHost) {
-#ifdef RANKSCAN_HAS_SANITIZERS
-  GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
-#endif
-  wrappers_[0] = {"prlimit", "--nofile=82"};
-  block_closing_file(get_path(1));
-  start_job({0, 1, 2}, "replay -n 150 --generate 1500 --steps 1 --closing closing.csv");
-  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
-  kill_host(2);
-  const ProcessResult result = wait_for_host(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Too many open files");
-}
-
 }  // namespace
 }  // namespace rankscan::test

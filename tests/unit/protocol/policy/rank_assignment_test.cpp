@@ -94,5 +94,37 @@ TEST(RankAssignment, RestoresTheBlockOfAHostThatHasReplacedAnother) {
   EXPECT_THAT(restored.former_hosts, testing::IsEmpty());
 }
 
+TEST(RankAssignment, NoMoveGivesAHostMoreRanksThanItsLimit) {
+  const HostResponse added{.peer = {kFirstAddedHostId, 1}};
+  RankLimits limits{{kFirstAddedHostId, 3}};
+  for (int host_id = 0; host_id < kHostCount; ++host_id) limits[host_id] = 16 + host_id % 3;
+  const auto expect_within_limits = [&](const Membership& membership) {
+    for (const auto& [host_id, limit] : limits) EXPECT_LE(std::ssize(membership.list_ranks(host_id)), limit) << host_id;
+  };
+  Membership membership = make_initial_placement();
+  for (const int host_id : {0, 3, 6}) {
+    membership = reassign_ranks(membership, {{host_id}, {host_id}, {host_id}}, {}, limits).value();
+    EXPECT_THAT(membership.list_ranks(host_id), testing::IsEmpty());
+    expect_within_limits(membership);
+  }
+  // The others have room for 15 of its ranks.
+  EXPECT_FALSE(reassign_ranks(membership, {{9}, {9}, {9}}, {}, limits));
+  expect_within_limits(reassign_ranks(membership, {{9}, {9}, {9}}, {&added}, limits).value());
+  expect_within_limits(restore_ranks(membership, {&added}, limits).value());
+  expect_within_limits(spread_ranks(membership, {&added}, limits).value());
+}
+
+TEST(RankAssignment, ASpareThatIsTooSmallIsSkippedUnlessSurvivorsMayTakeTheRest) {
+  const HostResponse small{.peer = {kFirstSpareHostId, 1}};
+  const HostResponse large{.peer = {kFirstSpareHostId + 1, 1}};
+  const RankLimits limits{{kFirstSpareHostId, 15}};
+  const Membership initial = make_initial_placement();
+  EXPECT_FALSE(reassign_ranks(initial, {.for_spares = {2}}, {&small}, limits));
+  EXPECT_EQ(
+      reassign_ranks(initial, {.for_spares = {2}}, {&small, &large}, limits).value().list_ranks(large.peer.host_id),
+      initial.list_ranks(2));
+  EXPECT_EQ(reassign_ranks(initial, {{2}, {2}}, {&small}, limits).value().list_ranks(small.peer.host_id).size(), 15U);
+}
+
 }  // namespace
 }  // namespace rankscan::protocol

@@ -1,0 +1,92 @@
+// No host gets more ranks than its limits allow.
+#include "launcher/job_output.hpp"
+#include "replay/host_directories.hpp"
+#include "replay/job_size.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+class HostCapacity : public HostDirectories {
+ protected:
+  void SetUp() override {
+#ifdef RANKSCAN_HAS_SANITIZERS
+    GTEST_SKIP() << "not applicable: a sanitizer needs descriptors and address space of its own";
+#endif
+  }
+
+  // Kills host 2 after the last step. The job cannot end before that, because host 2 cannot write its closing file.
+  void start_job_and_lose_host(const std::string& words) {
+    block_closing_file(get_path(2));
+    start_job({0, 1, 2}, words);
+    ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+    kill_host(2);
+  }
+
+  // Host 1 must get all ranks of host 2.
+  void expect_takeover_without_host_0(const std::string& words) {
+    ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words + " --closing closing.csv"));
+    const ProcessResult result = wait_for_host(0);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("from lost host 2 to host 1\n"));
+  }
+};
+
+// Host 0 has the limit that its launcher requires.
+TEST_F(HostCapacity, ATakeoverRespectsTheDescriptorLimitOfEachHost) {
+  wrappers_[0] = {"prlimit", "--nofile=82"};
+  expect_takeover_without_host_0("replay -n 150 --generate 1500 --steps 1");
+}
+
+TEST_F(HostCapacity, ATakeoverRespectsTheFileSizeLimitOfEachHost) {
+  const std::string words = "replay -n 6 --cores 1 --generate 1500 --steps 1";
+  wrappers_[0] = {"prlimit", "--fsize=1000000000"};
+  const ProcessResult probe =
+      run_on_machine(words + " --recover-timeout 1ms --start-timeout never" + make_job_options(3, 0));
+  const std::uint64_t takeover_bytes = std::stoull(find_matches(probe.standard_error, R"(3 ranks need (\d+))").at(0));
+  wrappers_[0] = {"prlimit", fmt::format("--fsize={}", takeover_bytes - 1)};
+  expect_takeover_without_host_0(words);
+}
+
+// Only the conversion shows the book count. A stand-in for /proc/meminfo lets host 0 take a quarter of a host's ranks.
+TEST_F(HostCapacity, ATakeoverOfTwoHostsRespectsTheMemoryOfEachHost) {
+  constexpr int kBookCount = 4096;
+  const std::uint64_t byte_count = replay::estimate_memory(kBookCount, {.rank_count = 4, .takeover_rank_count = 1}, 5);
+  write_file({0}, "meminfo", fmt::format("MemAvailable: {} kB\n", byte_count / 1024 + 1));
+  const std::string setup = fmt::format("mount --bind {} /proc/meminfo", get_path(0, "meminfo").native());
+  if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount in a user namespace";
+  wrappers_[0] = {"unshare", "--map-root-user", "--mount", "sh", "-c", setup + R"( && exec "$@")", "sh"};
+  std::string trades = "symbol,side,quantity,price\n";
+  for (int book = 0; book < kBookCount; ++book) trades += fmt::format("S{},buy,1,1\n", book);
+  write_file({0, 1, 2, 3, 4}, "trades.csv", trades);
+  for (const int host : {1, 3, 4}) block_closing_file(get_path(host));
+  start_job({0, 1, 2, 3, 4},
+            "replay -n 20 --cores 1 --trades trades.csv --output output --output-copies 3 --closing closing.csv");
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  kill_host(3);
+  kill_host(4);
+  const auto count_ranks = [&](int host) {
+    int count = 0;
+    for (int rank = 0; rank < 20; ++rank) count += find_rank_process(*launchers_[host], rank) != 0 ? 1 : 0;
+    return count;
+  };
+  ASSERT_TRUE(wait_until([&] { return count_ranks(0) + count_ranks(1) + count_ranks(2) == 20; }));
+  EXPECT_EQ(count_ranks(0), 5);
+  EXPECT_THAT(Subprocess({"cat", get_path(1, "closing.csv")}).wait().standard_output, HasSubstr("S4095,"));
+  EXPECT_EQ(wait_for_host(0).exit_status, 0);
+}
+
+TEST_F(HostCapacity, TheJobWaitsForASpareIfNoSurvivorHasRoom) {
+  const std::string words = "replay -n 150 --generate 1500 --steps 1 --closing closing.csv";
+  wrappers_[0] = wrappers_[1] = {"prlimit", "--nofile=82"};
+  ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words));
+  EXPECT_TRUE(has_message(0, "a lost host may need a spare: 75 ranks need 107 file descriptors"));
+  ASSERT_TRUE(wait_for_message(0, "host 2"));
+  start_command(3, words + make_job_options(3, std::nullopt));
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+}  // namespace
+}  // namespace rankscan::test
