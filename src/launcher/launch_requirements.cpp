@@ -78,7 +78,8 @@ std::string describe_excess(const job::LaunchOptions& options, const HostLimits&
   for (const std::string& excess :
        {describe_need(count_descriptors(options, rank_count), "file descriptors", "-Hn", limits.descriptor_count),
         describe_need(thread_count, "further threads", "-u", limits.thread_count),
-        describe_need(mapping_bytes + kPrivateAddressSpaceBytes, "bytes of address space", "-v",
+        // A rank maps the memory of the next epoch before it releases that of the last.
+        describe_need(2 * mapping_bytes + kPrivateAddressSpaceBytes, "bytes of address space", "-v",
                       limits.address_space_bytes),
         describe_need(mapping_bytes, "bytes in one file", "-f", limits.file_bytes)}) {
     if (!excess.empty()) return excess;

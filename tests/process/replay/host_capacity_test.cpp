@@ -8,6 +8,8 @@ namespace {
 
 using testing::HasSubstr;
 
+constexpr const char* kSmallJob = "replay -n 6 --cores 1 --generate 1500 --steps 1";
+
 class HostCapacity : public HostDirectories {
  protected:
   void SetUp() override {
@@ -24,29 +26,36 @@ class HostCapacity : public HostDirectories {
     kill_host(2);
   }
 
-  // Host 1 must get all ranks of host 2.
-  void expect_takeover_without_host_0(const std::string& words) {
+  // Returns the amount that host 0 names for a takeover in kSmallJob, under a low value of this option of prlimit.
+  std::uint64_t find_takeover_amount(const std::string& option) {
+    wrappers_[0] = {"prlimit", option + "=1000000000"};
+    const std::string timeouts = " --recover-timeout 1ms --start-timeout never";
+    const ProcessResult result = run_on_machine(kSmallJob + timeouts + make_job_options(3, 0));
+    return std::stoull(find_matches(result.standard_error, R"(3 ranks need (\d+))").at(0));
+  }
+
+  void expect_takeover(const std::string& receivers, const std::string& words) {
     ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words + " --closing closing.csv"));
     const ProcessResult result = wait_for_host(0);
     EXPECT_EQ(result.exit_status, 0) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("from lost host 2 to host 1\n"));
+    EXPECT_THAT(result.standard_error, HasSubstr("from lost host 2 to " + receivers));
   }
 };
 
 // Host 0 has the limit that its launcher requires.
 TEST_F(HostCapacity, ATakeoverRespectsTheDescriptorLimitOfEachHost) {
   wrappers_[0] = {"prlimit", "--nofile=82"};
-  expect_takeover_without_host_0("replay -n 150 --generate 1500 --steps 1");
+  expect_takeover("host 1", "replay -n 150 --generate 1500 --steps 1");
 }
 
 TEST_F(HostCapacity, ATakeoverRespectsTheFileSizeLimitOfEachHost) {
-  const std::string words = "replay -n 6 --cores 1 --generate 1500 --steps 1";
-  wrappers_[0] = {"prlimit", "--fsize=1000000000"};
-  const ProcessResult probe =
-      run_on_machine(words + " --recover-timeout 1ms --start-timeout never" + make_job_options(3, 0));
-  const std::uint64_t takeover_bytes = std::stoull(find_matches(probe.standard_error, R"(3 ranks need (\d+))").at(0));
-  wrappers_[0] = {"prlimit", fmt::format("--fsize={}", takeover_bytes - 1)};
-  expect_takeover_without_host_0(words);
+  wrappers_[0] = {"prlimit", fmt::format("--fsize={}", find_takeover_amount("--fsize") - 1)};
+  expect_takeover("host 1", kSmallJob);
+}
+
+TEST_F(HostCapacity, TheAddressSpaceThatTheLauncherNamesSufficesForATakeover) {
+  wrappers_[0] = {"prlimit", fmt::format("--as={}", find_takeover_amount("--as"))};
+  expect_takeover("hosts 0-1", kSmallJob);
 }
 
 // Only the conversion shows the book count. A stand-in for /proc/meminfo lets host 0 take a quarter of a host's ranks.
