@@ -16,7 +16,7 @@ namespace rankscan::replay {
 namespace {
 
 // For each book, private or shared. journal/decisions/memory-of-many-books.md has the measurements.
-constexpr std::uint64_t kRankBytes = 576;
+constexpr std::uint64_t kRankBytes = 704;
 constexpr std::uint64_t kLaneBytes = 2560;
 constexpr std::uint64_t kLeaderBytes = 8192;
 constexpr std::uint64_t kTaskCoreBytes = 1024;

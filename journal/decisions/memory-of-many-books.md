@@ -41,15 +41,17 @@ scans, 40 to 70 MiB, and the first two ranks of a lane keep snapshots.
 | Each leader compresses the description itself | Two versions of zstd could give different bytes, and the hosts compare them. One task of the stage `describe` does it, in 0.1 s |
 
 ## The check
-`estimate_memory` has bytes for each book: 576 for a rank, 2,560 for a lane, 8,192 for a host's leader and 1,024 for a core's tasks, and a quarter more.
+`estimate_memory` has bytes for each book: 704 for a rank, 2,560 for a lane, 8,192 for a host's leader and 1,024 for a core's tasks, and a quarter more.
 
 | One host, with output, export and an opening file | Peak, MiB | Estimate | Release 0.4.0's estimate |
 |---|---|---|---|
-| 2 ranks, 2 cores | 694 | 1,290 | 240 |
-| 8 ranks, 8 cores | 1,960 | 3,240 | 960 |
-| 32 ranks, 8 cores, 40 steps | 2,985 | 4,320 | 3,840 |
-| 64 ranks, 2 cores | 2,819 | 4,080 | 7,680 |
-| 96 ranks after a takeover, 2 cores, without `--verify` | 4,418 | 5,920 | Unchecked |
+| 2 ranks, 2 cores | 694 | 1,310 | 240 |
+| 8 ranks, 8 cores | 1,960 | 3,320 | 960 |
+| 32 ranks, 8 cores, 40 steps | 2,985 | 4,640 | 3,840 |
+| 64 ranks, 2 cores | 2,819 | 4,720 | 7,680 |
+| 96 ranks after a takeover, 2 cores, without `--verify` | 4,418 | 6,880 | Unchecked |
+| One of 64 machines, 64 ranks | About 3,700 to 4,300 | 4,720 | 7,680 |
+| Likewise, 80 ranks after a takeover | About 4,900 to 5,200 | 6,000 | Unchecked |
 
 The launcher checks the books that it knows, those of the opening file included. The leaders check those of the trade files at the end of `match`.
 The check counts one takeover. Further ones are bounded by the [host's capacity](../bugs/membership/capacity-of-a-host.md).
@@ -77,5 +79,19 @@ Omitting the middle blocks works only if every book occurs near both ends and th
   and 9 MiB that the allocator had not returned. The worker now trims its heap before and after the steps.
 - That a mapping of the cache could share the writer's descriptor. It keeps that descriptor's `flock`.
 
-## Open question for 64 machines
+## On 64 machines
 Emulated hosts have 192 ranks in all. Does a host stay within the estimate with 4,096 ranks and 12 steps, also after a takeover, and what do `match` and `summarize` take?
+
+Each night had 3 billion rows, 65,536 books, 4,096 ranks, an opening file, `--verify` and an export, on machines of 2 cores and 8 GiB. Each is one run. Every host
+that was not killed exited with 0 and had the generator's books. Memory is the whole machine's, of which about 400 MiB were in use before.
+
+| Night | Seconds | Peak memory, MiB |
+|---|---|---|
+| Release 0.4.0, on an earlier cluster | Refused after 71 | 6,000 to 7,300 |
+| No fault | 86 | 4,088 to 4,643 |
+| One launcher is killed in the steps | 92 | 4,229 to 4,582; 5,322 to 5,576 on the four hosts with 80 ranks |
+
+The second night's stages took these seconds: start and survey 3.2, parse 11.2, match 1.3, summarize 10.3, check order 2.5, describe 0.5, pack 15.7, steps 25.8
+with the takeover, verify 5.8, export 11.7 and closing 3.1. `match` and `summarize` had taken 28 s together. Neither the rest of `summarize` nor the steps were profiled.
+
+The first estimate, 576 bytes for a rank, came from the emulated hosts, and left no headroom here.
