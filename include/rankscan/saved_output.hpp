@@ -69,6 +69,7 @@ class RANKSCAN_EXPORT SavedOutput {
   // allows_partial.
   explicit SavedOutput(std::span<const std::filesystem::path> directories, OutputReaderOptions options = {});
   explicit SavedOutput(std::shared_ptr<const detail::SavedOutputState> state) noexcept;
+  [[nodiscard]] const detail::SavedOutputState& get_state() const noexcept { return *state_; }
 
   // As in manifest.json.
   [[nodiscard]] std::uint64_t get_run_id() const noexcept;

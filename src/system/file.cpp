@@ -103,6 +103,16 @@ File File::open_stream(const std::filesystem::path& path) { return open_with_fla
 
 File File::create_new(const std::filesystem::path& path) { return open_with_flags(path, O_RDWR | O_CREAT | O_EXCL); }
 
+File File::create_linkable(const std::filesystem::path& directory) {
+  return open_with_flags(directory, O_RDWR | O_TMPFILE);
+}
+
+bool File::try_link(const std::filesystem::path& path) {
+  if (::linkat(AT_FDCWD, get_descriptor_path().c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) return false;
+  name_ = path.string();
+  return true;
+}
+
 File File::create_unnamed(const std::filesystem::path& directory) {
   std::string name = fmt::format("a temporary file in {}", directory.string());
   std::string path = (directory / "rankscan-XXXXXX").string();

@@ -28,6 +28,8 @@ class File {
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
   // Likewise in memory. `name` is for messages.
   [[nodiscard]] static File create_in_memory(std::string name);
+  // Like create_unnamed, but try_link can name it. Not every file system has such files.
+  [[nodiscard]] static File create_linkable(const std::filesystem::path& directory);
   // Opens a pipe or a device for writing.
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
@@ -59,6 +61,8 @@ class File {
   void drop_cached_pages() const noexcept;  // A hint.
   // An advisory lock, until this object is destroyed. Returns false only if another has it.
   [[nodiscard]] bool try_lock() const noexcept;
+  // Gives a file of create_linkable its first name. Returns false if the kernel refuses `path`.
+  [[nodiscard]] bool try_link(const std::filesystem::path& path);
   void truncate(std::uint64_t size);
   // Synchronises a file, or a directory that was opened for reading, to disk.
   void sync() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/field_codec.hpp"
+#include "loop/output/running_output.hpp"
 #include "replay/export/record_fields.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/parquet_helper.hpp"
@@ -54,7 +55,56 @@ std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource&
   return files;
 }
 
+std::uint64_t count_step_ranges(const SavedOutput& output, const FileGrid& grid) {
+  // A cursor reads the block headers before its first step, which should remain a small part of the work.
+  constexpr std::uint64_t kMaxStepRangeCount = 64;
+  std::uint64_t group_count = 0;
+  for (std::uint32_t partition = 0; partition < grid.partition_count; ++group_count)
+    partition = loop::find_output_group(output, grid.partition_count, partition).end_partition;
+  const std::uint64_t count = std::min(
+      {grid.file_count / std::max<std::uint64_t>(group_count, 1), kMaxStepRangeCount, output.get_step_count()});
+  return count >= FileGrid::kMinFileCount ? count : 0;
+}
+
+// Returns nothing if the grid is too coarse.
+std::vector<ExportFile> divide_by_grid(const SavedOutput& output, const FileGrid& grid) {
+  std::vector<ExportFile> files;
+  if (count_step_ranges(output, grid) == 0) return files;
+  for (const StoredOutputRange& stored : output.divide_output(UINT64_MAX)) {
+    for (OutputRange& range : divide_range(output, stored.range, grid))
+      files.push_back({std::move(range), stored.copy_count});
+  }
+  return files;
+}
+
+std::vector<ExportFile> divide_by_bytes(const SavedOutput& output, std::uint64_t range_bytes,
+                                        std::uint64_t record_count) {
+  std::vector<ExportFile> files;
+  for (StoredOutputRange& stored : output.divide_output(range_bytes, record_count * kMinRecordWeight / range_bytes))
+    files.push_back({std::move(stored.range), stored.copy_count});
+  return files;
+}
+
 }  // namespace
+
+std::vector<OutputRange> divide_range(const SavedOutput& output, const OutputRange& range, const FileGrid& grid) {
+  const std::uint64_t range_count = count_step_ranges(output, grid);
+  const auto get_boundary = [&](std::uint64_t index) {
+    const auto step = static_cast<std::uint64_t>(__uint128_t{output.get_step_count()} * index / range_count);
+    return std::clamp(step, range.first_step, range.end_step);
+  };
+  std::vector<OutputRange> parts;
+  for (auto begin = range.partitions.begin(); begin != range.partitions.end();) {
+    const PartitionGroup group = loop::find_output_group(output, range.partition_count, *begin);
+    const auto end = std::lower_bound(begin, range.partitions.end(), group.end_partition);
+    for (std::uint64_t index = 0; index < range_count; ++index) {
+      if (get_boundary(index) < get_boundary(index + 1))
+        parts.push_back({get_boundary(index), get_boundary(index + 1), range.partition_count, {begin, end}});
+    }
+    begin = end;
+  }
+  return parts;
+}
 
 std::string get_encoder_version(ExportFormat format) {
   return fmt::format("{}, {}", kExportVersion, format == ExportFormat::kParquet ? check_parquet_helper() : "CSV");
@@ -70,16 +120,16 @@ std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& 
 std::uint64_t compute_plan_id(const ExportPlan& plan) { return hash_bytes(encode_fields(PlanIdFields{plan})); }
 
 ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::string encoder_version,
-                            std::uint64_t range_bytes) {
+                            std::uint64_t range_bytes, const FileGrid& grid) {
   ExportPlan plan{describe_run(output), std::move(encoder_version)};
   const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
   // A replay's extents of an earlier format have not stored their offsets.
   if (content.is_local || (output.has_commit_record() && !(plan.run.totals && output.has_earlier_format()))) {
-    const std::uint64_t record_count = plan.run.totals.value_or(RecordTotals()).record_count;
-    for (StoredOutputRange& stored : output.divide_output(range_bytes, record_count * kMinRecordWeight / range_bytes)) {
-      if (content.is_local && !output.contains_range(stored.range)) continue;
-      plan.files.push_back({std::move(stored.range), stored.copy_count});
-    }
+    plan.files = divide_by_grid(output, grid);
+    if (plan.files.empty())
+      plan.files = divide_by_bytes(output, range_bytes, plan.run.totals.value_or(RecordTotals()).record_count);
+    std::erase_if(plan.files,
+                  [&](const ExportFile& file) { return content.is_local && !output.contains_range(file.range); });
   } else {
     plan.files = divide_by_steps(output, *source, range_bytes);
   }

@@ -16,6 +16,17 @@ struct ExportContent {
   static auto get_fields(auto& self) { return std::tie(self.format, self.selection, self.is_local); }
 };
 
+// Of stored output, for one file.
+inline constexpr std::uint64_t kDefaultRangeBytes = std::uint64_t{8} << 20U;
+
+// A division that is known before the output exists: a file has one group of partitions in one of equal step ranges.
+struct FileGrid {
+  static constexpr std::uint64_t kMinFileCount = 2;  // For each group.
+
+  std::uint32_t partition_count = 0;
+  std::uint64_t file_count = 0;  // Roughly.
+};
+
 struct ExportFile {
   OutputRange range;
   std::uint64_t copy_count = 1;
@@ -47,9 +58,12 @@ struct ExportPlan {
 
 // Throws if the format's encoder is missing.
 [[nodiscard]] std::string get_encoder_version(ExportFormat format);
-// Each file has about `range_bytes` of stored output.
+// Cuts `range` at the boundaries of `grid`. Returns nothing if the grid has fewer than kMinFileCount files for a group.
+[[nodiscard]] std::vector<OutputRange> divide_range(const SavedOutput& output, const OutputRange& range,
+                                                    const FileGrid& grid);
+// The files follow `grid` if it is fine enough, and otherwise have about `range_bytes` of stored output each.
 [[nodiscard]] ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content,
-                                          std::string encoder_version, std::uint64_t range_bytes);
+                                          std::string encoder_version, std::uint64_t range_bytes, const FileGrid& grid);
 // `files` counts only for ExportContent::is_local.
 [[nodiscard]] std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& content,
                                               const std::vector<ExportFile>& files);

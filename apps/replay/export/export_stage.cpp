@@ -80,7 +80,8 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
   const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
     try {
-      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes);
+      const FileGrid grid = options.early_export != nullptr ? options.early_export->get_grid() : FileGrid();
+      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes, grid);
       plan.attempt_number = options.attempt_number;
       return prefer_committed_plan(std::move(plan), options, saved);
     } catch (const Error& error) {
@@ -157,13 +158,23 @@ bool are_all_files_present(Communicator& communicator, const ExportPlan& plan, c
   return decode_fields<bool>(run_stage(communicator, options, sum_counts)).value();
 }
 
+struct MarkerContent {
+  ExportPlan plan;
+  ExportContent content;
+  std::vector<ExportedFile> files{};
+  std::string text{};  // Formatted at its first use.
+};
+
 // Returns nullopt if files or a marker were lost after they had been written.
 std::optional<ExportSummary> try_export(Communicator& communicator, const ExportOptions& options,
                                         std::uint64_t repair_count) {
   HostOutput output(options);
-  const ExportPlan plan = run_plan_stages(communicator, options, output, repair_count);
+  // Every rank has these lists, so they are not copied.
+  const auto content = std::make_shared<MarkerContent>(
+      MarkerContent{run_plan_stages(communicator, options, output, repair_count), options.content});
+  const ExportPlan& plan = content->plan;
   HostExport host(options, plan, output, communicator.get_host_count() == 1);
-  const std::vector<ExportedFile> files = run_file_stages(communicator, options, plan, host);
+  const std::vector<ExportedFile>& files = content->files = run_file_stages(communicator, options, plan, host);
   if (!are_all_files_present(communicator, plan, host, "publication")) return std::nullopt;
   if (options.before_marker) options.before_marker();
   ExportSummary summary{.file_count = files.size(), .export_id = plan.export_id, .job_id = plan.job_id};
@@ -171,7 +182,10 @@ std::optional<ExportSummary> try_export(Communicator& communicator, const Export
     summary.row_count += file.row_count;
     summary.byte_count += file.byte_count;
   }
-  summary.make_marker = [plan, content = options.content, files] { return format_marker(plan, content, files); };
+  summary.make_marker = [content] {
+    if (content->text.empty()) content->text = format_marker(content->plan, content->content, content->files);
+    return content->text;
+  };
   run_on_each_host(communicator, options, plan, "export marker", [&] {
     const std::string marker = summary.make_marker();
     if (options.on_marker) options.on_marker(marker);

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "rankscan/tasks.hpp"
+#include "replay/export/early_export.hpp"
 #include "replay/export/export_plan.hpp"
 
 namespace rankscan::replay {
@@ -16,8 +17,8 @@ struct ExportOptions {
   std::filesystem::path directory;  // Local to each host, or shared.
   ExportContent content{};
   std::string encoder_version = get_encoder_version(content.format);  // Of this host.
-  std::uint64_t range_bytes = std::uint64_t{8} << 20U;                // Of stored output, for one file.
-  std::function<bool()> is_stop_requested{};                          // As in TaskOptions, like the next two.
+  std::uint64_t range_bytes = kDefaultRangeBytes;
+  std::function<bool()> is_stop_requested{};  // As in TaskOptions, like the next two.
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
@@ -26,6 +27,7 @@ struct ExportOptions {
   std::function<void()> before_marker{};
   // Called in the process that runs this host's tasks, before that writes the marker.
   std::function<void(const std::string& marker)> on_marker{};
+  EarlyExport* early_export = nullptr;  // Null on all ranks or on none.
 };
 
 struct ExportSummary {

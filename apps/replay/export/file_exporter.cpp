@@ -4,7 +4,6 @@
 
 #include "rankscan/status.hpp"
 #include "replay/hash.hpp"
-#include "system/file.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -36,16 +35,15 @@ auto read_output(const Operation& operation) try {
 
 }  // namespace
 
-FileExporter::FileExporter(const ExportPlan& plan, const ExportContent& content)
-    : source_(make_record_source(plan.run, content.selection)),
+FileExporter::FileExporter(const RunDescription& run, const ExportContent& content)
+    : source_(make_record_source(run, content.selection)),
       encoder_(content.format == ExportFormat::kParquet ? make_parquet_encoder(source_->get_schema())
                                                         : make_csv_encoder(source_->get_schema(), true)),
       batch_{std::vector<ColumnValues>(source_->get_schema().size())},
       write_buffer_(allocate_aligned(kWriteBytes, kDirectIoAlignment)) {}
 
-ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFile& planned,
-                                      const std::filesystem::path& path, const std::stop_token& stop_token) {
-  File file = File::create_new(path);
+ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFile& planned, File& file,
+                                      const std::stop_token& stop_token) {
   FileChecksum checksum;
   // New pages of the cache took a quarter of the export's CPU time on virtual machines, and nothing reads them.
   const auto append_bytes = [&](Bytes bytes) {
@@ -78,7 +76,6 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
   flush_batch();
   std::ranges::for_each(encoder_->finish_file(), append_bytes);
   file.write_next({write_buffer_.get(), checksum.get_byte_count() % kWriteBytes});
-  file.sync();
   return {.row_count = row_count,
           .byte_count = checksum.get_byte_count(),
           .checksum = checksum.get_checksum(),

@@ -8,6 +8,7 @@
 #include "base/aligned_buffer.hpp"
 #include "replay/export/export_marker.hpp"
 #include "replay/export/table_encoder.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 
@@ -20,11 +21,11 @@ class UnreadableOutput : public std::runtime_error {
 // After an exception it must not be used again.
 class FileExporter {
  public:
-  FileExporter(const ExportPlan& plan, const ExportContent& content);
+  FileExporter(const RunDescription& run, const ExportContent& content);
 
-  // Creates and synchronises the file, and returns its counts and its checksum.
-  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const ExportFile& planned,
-                                        const std::filesystem::path& path, const std::stop_token& stop_token);
+  // Returns the counts and the checksum of `file`, which is empty before and not synchronised after.
+  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const ExportFile& planned, File& file,
+                                        const std::stop_token& stop_token);
 
  private:
   std::unique_ptr<RecordSource> source_;

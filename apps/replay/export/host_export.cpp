@@ -95,6 +95,10 @@ void HostExport::open_directory() {
                     "other records than that of the planning host",
                     get_host_name(), output->get_run_id()));
   }
+  if (options_.early_export != nullptr) {
+    const SavedOutput* const output = output_.try_open();
+    options_.early_export->select_files(plan_, output != nullptr ? output->get_run_id() : 0);
+  }
   directory_.open_staging();
   const StoredMarker marker = parse_marker(directory_.read_marker().value_or(""));
   if (marker.plan_id) {
@@ -121,10 +125,11 @@ void HostExport::open_directory() {
 TaskLocality HostExport::get_locality(std::size_t index) {
   std::call_once(open_flag_, [this] { open_directory(); });
   const std::scoped_lock lock(mutex_);
-  if (intact_files_.contains(index)) return TaskLocality::kPreferred;
+  const OutputRange& range = plan_.files[index].range;
+  if (intact_files_.contains(index) || (options_.early_export != nullptr && options_.early_export->has_file(range)))
+    return TaskLocality::kPreferred;
   if (is_only_host_) return TaskLocality::kAvailable;
   const SavedOutput* const output = output_.try_open();
-  const OutputRange& range = plan_.files[index].range;
   // A range without partitions was planned on a host that has all output.
   const bool has_range = output != nullptr && !unreadable_indices_.contains(index) &&
                          std::ranges::all_of(range.partition_count != 0 ? std::span(&range, 1) : list_all_ranges(),
@@ -175,16 +180,23 @@ std::optional<HostExport::TaskSummary> HostExport::find_intact_file(std::size_t 
 
 HostExport::TaskSummary HostExport::write_file(const TaskContext& context) {
   const fs::path path = directory_.make_staged_path();
-  std::unique_ptr<FileExporter> exporter;
   {
     const std::scoped_lock lock(mutex_);
     staged_paths_.push_back(path);
-    exporter = std::move(exporters_[context.thread_index]);
   }
-  if (!exporter) exporter = std::make_unique<FileExporter>(plan_, options_.content);
-  TaskSummary summary{exporter->write_file(output_.open(), plan_.files[context.task_index], path, context.stop_token),
-                      path};
-  const std::scoped_lock lock(mutex_);
+  const ExportFile& planned = plan_.files[context.task_index];
+  if (options_.early_export != nullptr) {
+    if (std::optional<ExportedFile> file = options_.early_export->take_file(planned.range, path))
+      return {std::move(*file), path};
+  }
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<FileExporter> exporter = std::move(exporters_[context.thread_index]);
+  lock.unlock();
+  if (!exporter) exporter = std::make_unique<FileExporter>(plan_.run, options_.content);
+  File file = File::create_new(path);
+  TaskSummary summary{exporter->write_file(output_.open(), planned, file, context.stop_token), path};
+  file.sync();
+  lock.lock();
   exporters_[context.thread_index] = std::move(exporter);
   return summary;
 }

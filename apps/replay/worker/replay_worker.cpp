@@ -94,6 +94,7 @@ class ReplayWorker {
       options_.check_stored_identity(plan.stored_identity, config_, rules_->get_source());
     if (plan.is_verified != 0) begin_sampling();
     if (plan.is_verified != 0 && plan.step_count != 0) sample_saved_steps();
+    prepare_early_export();
     rules_->run_loop(communicator_, make_loop_options(), input_handler_, samples_);
     return {};
   } catch (const Error& error) {
@@ -181,6 +182,17 @@ class ReplayWorker {
     return options;
   }
 
+  void prepare_early_export() {
+    if (config_.export_directory.empty() || !config_.input.event_set) return;
+    const EventSource& source = rules_->get_source();
+    early_export_.emplace(EarlyExportOptions{config_.output_directory,
+                                             config_.export_directory,
+                                             {config_.export_format},
+                                             source.get_book_count(),
+                                             source.get_event_count()},
+                          config_.input.event_set->events);
+  }
+
   void begin_sampling() {
     if (samples_) return;
     const EventSource& source = rules_->get_source();
@@ -239,10 +251,12 @@ class ReplayWorker {
     timer_.set_next_step(first_step);
     step_calls_.reset();
     communicator_.reset_statistics();
+    if (early_export_) early_export_->begin_steps(first_step);
   }
 
   [[gnu::hot]] void on_progress(const StepLoopProgress& progress) {
     timer_.record_steps(progress.step_count);
+    if (early_export_) early_export_->record_progress(progress.step_count);
     if (progress.step_count == config_.step_count && !step_calls_) {
       timer_.stop();
       step_calls_.emplace(communicator_).earlier_sent_bytes = earlier_sent_bytes_;
@@ -343,17 +357,18 @@ class ReplayWorker {
   // The marker follows the closing file, so that it shows a complete night.
   ExportSummary export_result(std::function<void()> write_closing_file) {
     const std::array<std::filesystem::path, 1> directories{config_.output_directory};
-    return export_records(
-        communicator_, {.open_output = [&] { return SavedOutput(directories); },
-                        .directory = config_.export_directory,
-                        .content = {config_.export_format},
-                        .encoder_version = config_.encoder_version,
-                        .is_stop_requested = is_stop_requested,
-                        .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
-                        .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
-                        .attempt_number = communicator_.get_recovery_count(),
-                        .before_marker = std::move(write_closing_file),
-                        .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); }});
+    return export_records(communicator_,
+                          {.open_output = [&] { return SavedOutput(directories); },
+                           .directory = config_.export_directory,
+                           .content = {config_.export_format},
+                           .encoder_version = config_.encoder_version,
+                           .is_stop_requested = is_stop_requested,
+                           .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
+                           .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
+                           .attempt_number = communicator_.get_recovery_count(),
+                           .before_marker = std::move(write_closing_file),
+                           .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); },
+                           .early_export = early_export_ ? &*early_export_ : nullptr});
   }
 
   [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {
@@ -388,6 +403,7 @@ class ReplayWorker {
   std::optional<InputStages> input_stages_;
   std::optional<ReplayRules> rules_;
   std::optional<StateSamples> samples_;  // Set if any host that has had ranks has --verify.
+  std::optional<EarlyExport> early_export_;
   apps::StepTimer timer_{0};
   bool is_timer_started_ = false;
   bool is_reporter_ = false;

@@ -4,8 +4,10 @@
 #include <map>
 
 #include "base/assert.hpp"
+#include "loop/output/running_output.hpp"
 #include "loop/recovery/snapshot.hpp"
 #include "rankscan/status.hpp"
+#include "storage/format/partition_groups.hpp"
 #include "storage/local_output.hpp"
 #include "storage/output_ranges.hpp"
 
@@ -55,6 +57,20 @@ SavedOutput loop::open_saved_output(std::vector<storage::Directory> directories,
   detail::SavedOutputState state{std::move(directories), std::move(*run), std::move(snapshot)};
   if (state.run.is_finished) state.local_output = find_local_output(state.directories, state.run.manifest);
   return SavedOutput(std::make_shared<const detail::SavedOutputState>(std::move(state)));
+}
+
+std::optional<SavedOutput> loop::open_running_output(const std::filesystem::path& directory) {
+  std::vector<storage::Directory> directories = storage::make_directories({&directory, 1});
+  std::optional<storage::Manifest> manifest = storage::read_manifest(directories.front());
+  if (!manifest) return std::nullopt;
+  const storage::Checkpoint end{.step = manifest->step_count};
+  return SavedOutput(std::make_shared<const detail::SavedOutputState>(
+      detail::SavedOutputState{std::move(directories), {std::move(*manifest), end}, {}}));
+}
+
+PartitionGroup loop::find_output_group(const SavedOutput& output, std::uint32_t partition_count,
+                                       std::uint32_t partition) {
+  return storage::find_partition_group(partition_count, output.get_state().run.manifest.group_host_count, partition);
 }
 
 OutputCursor::OutputCursor(std::unique_ptr<State> state) noexcept : state_(std::move(state)) {}
