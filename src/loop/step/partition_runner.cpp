@@ -114,8 +114,8 @@ std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, 
 }
 
 [[gnu::hot]] void PartitionRunner::fold_step(std::uint64_t step, const void* parameters, std::byte* block,
-                                             bool may_skip) {
-  if (input_) input_->begin_step(may_skip);
+                                             const WorkBudget* budget) {
+  if (input_) input_->begin_step(budget);
   if (method_ == Method::kChain) return fold_chain(step, parameters, block);
   if (method_ == Method::kTree) return fold_tree(step, parameters, block);
   if (!uses_range_functions(block)) return fold_directly(step, parameters, block, StepPhase::kFold);
@@ -134,7 +134,7 @@ std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, 
                                               RangeOutput& output) {
   if (input_) {
     input_->release_steps_before(step);
-    input_->begin_step(/*may_skip=*/false);
+    input_->begin_step();
   }
   if (method_ == Method::kChain) return apply_chain(step, parameters, state, &output);
   if (method_ == Method::kTree) return apply_tree(step, parameters, state, output);
@@ -159,7 +159,7 @@ void PartitionRunner::apply_range(std::uint64_t step, const void* parameters, st
 
 void PartitionRunner::advance_state(std::uint64_t step, const void* parameters, std::byte* state) {
   RANKSCAN_ASSERT(is_in_place() && method_ != Method::kTree);
-  if (input_) input_->begin_step(/*may_skip=*/false);
+  if (input_) input_->begin_step();
   if (method_ == Method::kChain) return apply_chain(step, parameters, state, nullptr);
   fold_directly(step, parameters, state, StepPhase::kInPlaceFold);
 }

@@ -39,8 +39,8 @@ class PartitionRunner {
   // These three throw what the program or StepInput throws. describe_current_exception then tells where.
 
   // `block` has been initialized, and only folded since. The operator's exception sets its has_operator_failed.
-  // Only with `may_skip` it can throw InputPending.
-  void fold_step(std::uint64_t step, const void* parameters, std::byte* block, bool may_skip = false);
+  // Only with a `budget` it can throw InputPending.
+  void fold_step(std::uint64_t step, const void* parameters, std::byte* block, const WorkBudget* budget = nullptr);
   void apply_step(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput& output);
   // Requires is_in_place() and an exact operator. Replaces the dense state with its successor, without `apply`.
   void advance_state(std::uint64_t step, const void* parameters, std::byte* state);

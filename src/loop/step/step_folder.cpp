@@ -82,7 +82,7 @@ namespace rankscan::loop {
     return true;
   }
   try {
-    state_.partitions.fold_step(step, parameters, block, /*may_skip=*/true);
+    state_.partitions.fold_step(step, parameters, block, &state_.budget);
   } catch (const InputPending&) {
     return false;
   } catch (...) {

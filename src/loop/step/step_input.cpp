@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include "loop/step/work_budget.hpp"
 #include "rankscan/recovery.hpp"
 #include "storage/output_store.hpp"
 
@@ -17,15 +16,21 @@ StepInput::StepInput(const DataSet& input, std::uint32_t range_length, std::chro
   if (cell) [[likely]] {
     return *cell;
   }
-  const auto now = std::chrono::steady_clock::now();
-  if (!deadline_) {
-    deadline_ = now + (may_skip_ ? storage::get_max_blocking_time(timeout_) : std::min(timeout_, kMaxEffectiveTimeout));
+  const bool may_skip = fold_budget_ != nullptr;
+  while (true) {
+    const auto now = std::chrono::steady_clock::now();
+    if (!deadline_) {
+      deadline_ =
+          now + (may_skip ? storage::get_max_blocking_time(timeout_) : std::min(timeout_, kMaxEffectiveTimeout));
+    }
+    cell = reader_.try_read(step, partition, std::max<std::chrono::nanoseconds>(*deadline_ - now, {}));
+    if (cell) return *cell;
+    const std::string cause = reader_.describe_unreachable_cell();
+    if (!cause.empty()) throw RecoveryRequest(cause);
+    if (!may_skip) throw RecoveryRequest("the transfer of the cell has exceeded the timeout");
+    if (!fold_budget_->can_wait()) throw InputPending();
+    deadline_.reset();
   }
-  cell = reader_.try_read(step, partition, std::max<std::chrono::nanoseconds>(*deadline_ - now, {}));
-  if (cell) return *cell;
-  const std::string cause = reader_.describe_unreachable_cell();
-  if (cause.empty() && may_skip_) throw InputPending();
-  throw RecoveryRequest(cause.empty() ? "the transfer of the cell has exceeded the timeout" : cause);
 }
 
 }  // namespace rankscan::loop

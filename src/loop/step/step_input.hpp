@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "loop/step/work_budget.hpp"
 #include "rankscan/data_set.hpp"
 
 namespace rankscan::loop {
@@ -20,9 +21,10 @@ class StepInput {
   // `timeout` is that of the communicator's calls.
   StepInput(const DataSet& input, std::uint32_t range_length, std::chrono::nanoseconds timeout);
 
-  // The reads until the next call share one deadline.
-  void begin_step(bool may_skip) noexcept {
-    may_skip_ = may_skip;
+  // The reads until the next call share one deadline. A step with a `fold_budget` may be skipped. That discards the
+  // batches in flight on all ranks, so its reads also wait while the budget has time.
+  void begin_step(const WorkBudget* fold_budget = nullptr) noexcept {
+    fold_budget_ = fold_budget;
     deadline_.reset();
   }
   // The cell is valid until the next read. Throws RecoveryRequest if no copy is reachable; the next attempt of the loop
@@ -34,7 +36,7 @@ class StepInput {
  private:
   DataSetReader reader_;
   std::chrono::nanoseconds timeout_;
-  bool may_skip_ = false;
+  const WorkBudget* fold_budget_ = nullptr;
   std::optional<std::chrono::steady_clock::time_point> deadline_;
 };
 

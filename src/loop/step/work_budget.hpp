@@ -64,6 +64,8 @@ class WorkBudget {
     operation_count_ += operation_count;
     if (operation_count_ >= kOperationsPerCheck) check_overrun();
   }
+  // Whether the period has a limited time, and some of it is left.
+  [[nodiscard]] bool can_wait() const { return deadline_ != kNever && has_time(); }
   [[nodiscard]] bool has_overrun() const noexcept;
 
   // The fewest steps that a period had room for, of the periods with a refusal since the previous call.

@@ -7,6 +7,7 @@
 
 #include "harness/subprocess.hpp"
 #include "input/host_network.hpp"
+#include "loop/step/step_input.hpp"
 #include "transport/address.hpp"
 #include "transport/keys.hpp"
 #include "transport/request_server.hpp"
@@ -82,13 +83,17 @@ class RemoteRead : public testing::TestWithParam<Fault> {
   }
 
   DataSetReader make_reader(const std::string& name = "absent", CellRange scanned_cells = {}) {
+    return open_set(name).make_reader({.scanned_cells = scanned_cells});
+  }
+
+  DataSet open_set(const std::string& name) {
     auto state = std::make_shared<DataSetState>(SetOptions{{directory_.get_path() / name}, key_}, nullptr);
     state->set_record(set_.get_state()->get_record());
     HostLayout layout;
     for (std::size_t host = 0; host < copies_.size(); ++host)
       layout.leaders.push_back({.host_id = static_cast<int>(host)});
     state->get_remote()->set_placement(std::make_shared<HostLayout>(layout), copies_, 2);
-    return DataSet(state).make_reader({.scanned_cells = scanned_cells});
+    return DataSet(state);
   }
 
   static void expect_cells(DataSetReader reader, std::uint64_t first_step = 0) {
@@ -148,6 +153,17 @@ TEST_F(RemoteRead, TheStopOfATaskEndsTheWaitOfAReaderWithoutItsToken) {
     EXPECT_THROW(run_tasks(job_, std::vector<Task>(2), run_task, {.thread_count = 2}), Error);
     EXPECT_EQ(code, StatusCode::kInterrupted);
   }
+}
+
+// Skipping the fold would discard the batches in flight on all ranks.
+TEST_F(RemoteRead, AFoldIsSkippedOnlyAfterItsPeriodHasEnded) {
+  add_host("set", true, Fault::kStall);
+  loop::StepInput input(open_set("absent"), 1, 8ms);
+  loop::WorkBudget budget;
+  budget.share_deadline(get_coarse_time() + 100'000'000, true);
+  input.begin_step(&budget);
+  EXPECT_THROW(std::ignore = input.read_cell(0, 1), loop::InputPending);
+  EXPECT_GE(get_coarse_time(), budget.get_deadline());
 }
 
 TEST_F(RemoteRead, PrefersALocalCopy) {
