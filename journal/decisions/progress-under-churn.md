@@ -35,10 +35,11 @@ other work also used, at a load of 60 to 150. Without a fault the job took 51 s 
 | d9b79fb7 | 886,000, with gaps | After 54 s | Ended after 100 s |
 | The steps wait for the restoration, and sends precede read-backs | 845,000 | After 234 s | Ended after 240 s, at 1,411,000 steps |
 | Also a cheaper path for short extents | 750,000, under more load | Never | 283 s and 94 replacements, with the right digest |
+| Also fewer calls during the wait | 756,000 | Never | 273 s and 90 replacements, with the right digest |
 
 The path for short extents saves about a tenth: a resume that restores 350 MB took 1.26 to 1.54 s of user time instead of 1.39 to 2.00 s.
 
-The last run made no net progress for 44 s, while a restoration took longer than the interval. Host 0 is never replaced, so it gradually gets a copy of everything, and then sends each lost host's share from
+The last two runs had no new step for 44 and 20 s, while a restoration took longer than the interval. Host 0 is never replaced, so it gradually gets a copy of everything, and then sends each lost host's share from
 its one core. That protects the output in this benchmark, and limits the speed.
 
 | When the steps wait | Verdict |
@@ -56,4 +57,4 @@ their earlier maximum. After 50 it fails the job on all ranks. Stages in `on_fin
 Under churn no process lives for 50 attempts, so the ranks agree on the greatest count in the exchange of their positions, which costs no call. A new process takes any value for a new maximum, and resets only its own count.
 The oldest process therefore decides. Agreeing on the maxima instead would need one for each stage.
 
-The bound of ten timeouts stays, because it names a more useful cause. About 14 attempts passed without progress in the run above, which then finished, so ten would be too few here. Tests: `NetProgress.*`.
+The bound of ten timeouts stays, because it names a more useful cause. About 14 attempts passed without progress in one run above, which then finished, so ten would be too few here. Tests: `NetProgress.*`.

@@ -39,9 +39,11 @@ loop::LoopConfiguration describe_configuration(const StageDescription& descripti
 }
 
 // A round carries only the beginning of a long name.
-std::function<void(const StageProgress&)> make_progress_callback(const StageDescription& description) {
-  if (!description.on_progress) return nullptr;
-  return [&description](StageProgress progress) {
+std::function<void(const StageProgress&)> make_progress_callback(const StageDescription& description,
+                                                                 loop::ProgressRecord& record) {
+  return [&description, &record](StageProgress progress) {
+    record.record_tasks(progress.stage, progress.finished_task_count);
+    if (!description.on_progress) return;
     const std::string_view name = description.name;
     if (progress.stage == name.substr(0, input::HostRounds::kMaxStageNameBytes)) progress.stage = name;
     description.on_progress(progress);
@@ -55,9 +57,10 @@ class StageRunner {
         description_(description),
         attempt_(attempt),
         network_(input::get_host_network(communicator)),
-        rounds_(communicator, network_->get_client(),
-                {.is_stop_requested = [this] { return is_stop_requested(); },
-                 .on_progress = make_progress_callback(description)}) {}
+        rounds_(
+            communicator, network_->get_client(),
+            {.is_stop_requested = [this] { return is_stop_requested(); },
+             .on_progress = make_progress_callback(description, loop::get_result_log(communicator).get_progress())}) {}
 
   std::vector<std::byte> run_with_recovery() {
     loop::LoopEntry entry(communicator_, describe_configuration(description_), {});

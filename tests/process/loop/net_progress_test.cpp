@@ -42,5 +42,33 @@ TEST_F(NetProgress, ALoopWhoseAttemptsStartAtLaterStepsHasNoBound) {
   });
 }
 
+// Attempt 10 finishes the first task, and attempt 55 may finish the second.
+TEST_F(NetProgress, AStageEndsUnlessItsAttemptsFinishMoreTasks) {
+  for (const bool has_progress : {true, false}) {
+    const auto run_stage = [&](Communicator& job) {
+      const std::vector<Task> tasks(2, {.name = "task"});
+      std::atomic<std::uint64_t> allowed_count = 0;
+      std::atomic<std::uint64_t> started_count = 0;
+      TaskOptions options{.stage = "tasks", .thread_count = 1};
+      options.on_progress = [&](const StageProgress& progress) {
+        const std::uint64_t attempt = job.get_recovery_count();
+        allowed_count = attempt >= kManyFailureCount ? 2 : (has_progress && attempt >= 10 ? 1 : 0);
+        if (job.rank() == 1 && progress.finished_task_count >= allowed_count && allowed_count < tasks.size())
+          std::raise(SIGKILL);
+      };
+      const auto run_task = [&](const TaskContext& context) {
+        while (started_count >= allowed_count && !context.stop_token.stop_requested())
+          std::this_thread::sleep_for(std::chrono::milliseconds(1));
+        if (!context.stop_token.stop_requested()) ++started_count;
+        return std::vector<std::byte>();
+      };
+      const Status status = catch_error([&] { run_tasks(job, tasks, run_task, options); });
+      EXPECT_EQ(status.ok(), has_progress) << status.message();
+      EXPECT_THAT(status.message(), testing::HasSubstr(has_progress ? "" : kMessage));
+    };
+    run_on_ranks(has_progress ? "-n 2 --max-restarts 1000" : "-n 2 --max-restarts 999", run_stage);
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::test
