@@ -68,7 +68,10 @@ void AmendmentHistory::add_booked_reversals(std::span<const BookedReversal> othe
   std::ranges::stable_sort(middle, end, {}, &BookedReversal::id);
   const auto first = std::ranges::lower_bound(booked_reversals.begin(), middle, middle->id, {}, &BookedReversal::id);
   std::ranges::inplace_merge(first, middle, end, {}, &BookedReversal::id);
-  booked_reversals.erase(std::ranges::unique(first, end, {}, &BookedReversal::id).begin(), end);
+  const auto have_equal_ids = [](const BookedReversal& left, const BookedReversal& right) {
+    return left.id == right.id;
+  };
+  booked_reversals.erase(std::unique(first, end, have_equal_ids), end);
 }
 
 void AmendmentHistory::add_history(const AmendmentHistory& other) {

@@ -29,7 +29,8 @@ its tenth, because 122 runs needed two passes of a merge. The fan-in is now 256 
 
 **A missed repetition.** I compared the old and the new program on 600 random sets of small files. They differed once. If one file has
 no times, a group has the rows of all days, and the old check compared a dated row only with the group's first. So it missed the
-repetition of a later day, and the row applied twice unless another check refused it. The first row of each day is now compared too.
+repetition of a later day, and the row applied twice unless another check refused it: 0.4.0 replays the
+files of the new test with status 0. The first row of each day is now compared too.
 
 **Tests.** `ResourceUse.AMergeByTimeDoesNotHoldAllLongRowsAtOnce`, `ResourceUse.AGroupOfSimilarRowsIsNotHeldInMemory`, `EqualRows.*` and
 `AmendmentHistory.EachIdKeepsItsFirstBookedReversal`. The last checks only the result, since no test asserts a time.
