@@ -1,9 +1,39 @@
 # The runbook's night, with verification
 
+The runbook's command took 282 s on 64 machines, and 171 s with random keys. [Verification](verification-on-the-storing-host.md), [the pack](bytes-of-the-pack.md), [the export](export-beside-the-steps.md) and
+[the pause after a loss](age-of-uncopied-output.md) have their own entries. This one has the whole nights and the steps. All clusters here have 64 machines of 2 cores.
+
 ## The question for the first cluster
 A host needs 4.8 core-seconds for its steps on one machine, but 12.7 among 64 machines, where it also idles for half of the stage. What is the difference, which host do the others wait for, and why?
 Emulated hosts have no tunnel, no stolen time and cheap pages, and the scan's cost depends on the 64 endpoints.
 
+**The answer.** Without `--verify`, e79b130a took 36.4 s, and d9b79fb7 39.3 s, or 41.1 s under `perf`. Of a host's 9.2 core-seconds in the steps, 1.3 were the replay's kernel, 0.7 fresh pages, 1.2 the tunnel and the disk's
+workers, and the rest was spread evenly. The others waited for four hosts that had the median's work, but 6 to 11.6 of their 24 core-seconds stolen. Those hosts lose little in the parse, where they never sleep.
+
+A night also makes about 70 calls of all ranks outside the steps, and each waits 30 to 100 ms for such a host. So the commit of the events idled for 3 s, that of the output for 2 s, and the export's plan and the closing for 2.5 s.
+
 ## The question for the second cluster
 The hosts that the others wait for lose half of their time to the hypervisor, but only in stages in which they often sleep. Does an export at idle priority hide in the waiting, or does it
 slow those hosts further? Only virtual machines with other tenants have that stolen time.
+
+**The answer** is in [the export's entry](export-beside-the-steps.md). These machines were almost twice as slow as the first: e79b130a took 68.8 and 70.3 s without `--verify`, the second time with an eviction.
+
+## Late cells
+On that cluster the steps took 15.9 s in one run and 21 to 24 s in four others. The three of those whose reports I read had discarded 768 to 3,072 steps, although the replay's parameters are constant. The fast one had discarded none.
+Steps are discarded behind a skipped fold, and a rank skips a fold for three reasons:
+
+| Reason | Evidence |
+|---|---|
+| Its output exceeds 3 MiB in one period | My first guess. A whole window of the busiest rank is 1.7 MiB |
+| Its period exceeds 2 s | That also reduces the window to 1, but the run of e79b130a had only 41 batches |
+| A cell is 100 ms late | A load counts as slow after 1 ms, and then moves to a thread. These machines stall for longer than 100 ms |
+
+A fold now waits for its cell while the period has time and the epoch has not failed. **The cause is inferred, and not observed.** Stopping a local host for up to 0.9 s at random skipped no fold in eight runs.
+
+## The question for the third cluster
+Which of the three reasons discards the batches, and what does the export gain without them? A build that logs each refusal and each late cell ran four nights, one with the old rule.
+
+**The answer.** None of the four had a late cell, a refusal or a discarded step, so the gain of the new rule is not measured. Two other delays showed:
+
+- Two nights paused for lagging copies, for about 1.4 s each time.
+- One machine's disk stalled. It held a pack for 20 s without a message. Another night evicted a host for a slow disk, after which `verify` took 14.8 s, because one host reads all events of a neighbor that has left.
