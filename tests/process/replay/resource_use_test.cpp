@@ -1,4 +1,6 @@
 // Memory, disk space and reads should grow no faster than a job needs.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "replay/host_directories.hpp"
@@ -107,6 +109,26 @@ TEST_F(ResourceUse, AGroupOfSimilarRowsIsNotHeldInMemory) {
   expect_bounded_memory("--trades earlier.csv", "date,symbol,side,quantity,price", "2031-03-14,ACME,dividend,{},1");
   expect_bounded_memory("--duplicates skip --trades earlier.csv", "time,symbol,side,quantity,price",
                         "2031-03-14T10:00:00.{:06}Z,ACME,buy,1,1");
+}
+
+using KnownIssueResourceUse = ResourceUse;
+
+// The join remembers each different amendment of a trade, in order to recognise its repetition.
+TEST_F(KnownIssueResourceUse, TheAmendmentsOfOneTradeAreNotHeldInMemory) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
+#endif
+  constexpr int kRowCount = 40'000;
+  constexpr std::uint64_t kKeyBytes = 1000;
+  const auto measure_peak = [&](int row_count) {
+    write_rows("trade id,status,symbol,side,quantity,price", row_count, [&](int row) {
+      return fmt::format("{},{},ACME,buy,{},1", std::string(kKeyBytes, 'K'), row == 0 ? "" : "Trade Correct", row + 1);
+    });
+    return measure_command("replay -n 1 --cores 1 --trades trades.csv").peak_bytes;
+  };
+  const std::uint64_t max_bytes = measure_peak(kRowCount / 4) + kRowCount * kKeyBytes / 2;
+  const std::uint64_t peak_bytes = measure_peak(kRowCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_bytes, max_bytes), "peak_bytes");
 }
 
 // The third line decides the refusal.
