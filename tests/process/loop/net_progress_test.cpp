@@ -27,18 +27,22 @@ TEST_F(NetProgress, ALoopEndsIfEachAttemptLosesAnotherRankAtTheSameStep) {
   EXPECT_THAT(records.at(0), testing::ElementsAre(testing::HasSubstr(kMessage)));
 }
 
+// Every fifth attempt lasts long enough for a snapshot. The others fail in their first step.
 TEST_F(NetProgress, ALoopWhoseAttemptsStartAtLaterStepsHasNoBound) {
   run_on_ranks("-n 2 --timeout 30s", [&](Communicator& job) {
-    DepositLoop loop{.options = {.step_count = 1'000'000, .window = 1}};
-    std::uint64_t first_step = 0;
-    loop.options.output = {.directory = directory / "output", .checkpoint_interval = {}};
-    loop.options.is_stop_requested = [&] { return job.get_recovery_count() == kManyFailureCount; };
-    loop.options.on_start = [&](std::uint64_t step) { first_step = step; };
-    loop.options.on_progress = [&](const StepLoopProgress& progress) {
-      if (job.rank() == 0 && progress.saved_step_count > first_step && job.get_recovery_count() < kManyFailureCount)
-        throw RecoveryRequest("a planned failure");
+    constexpr std::uint64_t kLongAttemptStepCount = 150;
+    DepositLoop loop{.options = {.step_count = kLongAttemptStepCount * kManyFailureCount, .window = 1}};
+    std::uint64_t failing_step = 0;
+    loop.options.on_start = [&](std::uint64_t step) {
+      failing_step = step + (job.get_recovery_count() % 5 == 0 ? kLongAttemptStepCount : 0);
     };
-    EXPECT_TRUE(loop.run_steps(job).is_stopped);
+    loop.on_apply = [&](std::uint64_t step) {
+      if (job.rank() != 0 || job.get_recovery_count() >= kManyFailureCount) return;
+      if (step >= failing_step) throw RecoveryRequest("a planned failure");
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    };
+    loop.run_and_check(job);
+    EXPECT_GE(job.get_recovery_count(), kManyFailureCount);
   });
 }
 
