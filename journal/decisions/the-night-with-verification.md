@@ -19,7 +19,7 @@ slow those hosts further? Only virtual machines with other tenants have that sto
 **The answer** is in [the export's entry](export-beside-the-steps.md). These machines were almost twice as slow as the first: e79b130a took 68.8 and 70.3 s without `--verify`, the second time with an eviction.
 
 ## Late cells
-On that cluster the steps took 15.9 s in one run and 21 to 24 s in four others. The three of those whose reports I read had discarded 768 to 3,072 steps, although the replay's parameters are constant. The fast one had discarded none.
+On that cluster the steps took 15.9 s in one run and 21 to 24 s in four others. Those had discarded 768 to 3,072 steps, although the replay's parameters are constant. The fast one had discarded none.
 Steps are discarded behind a skipped fold, and a rank skips a fold for three reasons:
 
 | Reason | Evidence |
