@@ -18,5 +18,5 @@ shows it: 3 of 12 jobs with three drains each stopped.
 The needs are unknown from the end of a stage on. A leader that has reported known needs does not leave its stage until the ranks
 have decided to continue (`StageNeeds::end_stage`). All leaders that answer a drain are then in one stage.
 
-The tests are `StageNeeds.*` and `DrainBetweenStages.AllLeadersHandOverTheSameSets`. The second one shows the bug only in
+50 of 50 such jobs then finished. The tests are `StageNeeds.*` and `DrainBetweenStages.AllLeadersHandOverTheSameSets`. The second one shows the bug only in
 some runs. Without a drain, the cost is one uncontended lock for each stage.

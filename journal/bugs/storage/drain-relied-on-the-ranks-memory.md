@@ -46,3 +46,11 @@ copies released a host although another had just been replaced
 Each durable set costs each leader one append and one `fdatasync` in the state directory, and each rank has two more
 descriptors. The agent makes one `fstat` of the `memfd` in each tick. A drain that used to end at once with status 1 now waits
 for a stage or a loop, for up to three fifths of the grace period.
+
+## Results
+
+All 288 cases of the sweep of drains passed, and the new process tests passed 24 times each, half of them with 40 ms for each
+`fsync`. 235 campaign nights with 127 drains passed without the checkers' exemptions.
+
+`DrainJob.AReturnedHostGetsRanksWhileADrainWaitsForTheStage` failed once in about 40 runs: the job was complete before the released
+host had left, so that host rightly exited with 0. The test's job now runs until that host has exited.

@@ -124,6 +124,7 @@ TEST_F(DrainJob, AReturnedHostGetsRanksWhileADrainWaitsForTheStage) {
   for (int host = 0; host < kHostCount; ++host) std::filesystem::remove_all(get_directory(host).parent_path());
   program_ = "data_set_rank";
   settings_["FILE_HOSTS"] = "5";
+  settings_["HOLDS_END"] = "1";  // Otherwise host 3 could learn that the job is complete before it leaves.
   timeout_options_ = "--timeout 1s --takeover-after 1s --recover-timeout 40s";
   options_ = "--grace-period 60s";
   start_job_until_gate(5, "parse", 10);
@@ -134,6 +135,7 @@ TEST_F(DrainJob, AReturnedHostGetsRanksWhileADrainWaitsForTheStage) {
   wait_for_message(4, "spare");
   open_gate();
   EXPECT_THAT(wait_for_host(3).standard_error, HasSubstr("has drained"));
+  create_file("end");
   expect_success();
 }
 

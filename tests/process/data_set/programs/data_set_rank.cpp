@@ -216,6 +216,16 @@ void check_set(rankscan::Communicator& job, const DataSet& set) {
   });
 }
 
+// With SET_HOLDS_END, the job runs until the file "end" exists.
+Cell run_end_task(const rankscan::TaskContext& context) {
+  begin_task("end", context);
+  while (get_number("HOLDS_END", 0) != 0 && !std::filesystem::exists(kControlDirectory / "end") &&
+         !context.stop_token.stop_requested()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return {};
+}
+
 void run_stages(rankscan::Communicator& job) {
   const DataSet set = get_number("OPEN", 0) != 0
                           ? open_data_set(job, kDirectory, {.waits_for_partitions = true}).value()
@@ -228,10 +238,8 @@ void run_stages(rankscan::Communicator& job) {
     rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 3, .on_finish = on_finish})
         .run({0}, [](const rankscan::StepContext&, std::span<int> sum, rankscan::StepOutput&) { ++sum[0]; });
   }
-  if (get_text("GATE") == "end") {
-    run_tasks(job, list_tasks("item-", 1),
-              [](const rankscan::TaskContext& context) { return begin_task("end", context), Cell(); },
-              {.stage = "end"});
+  if (get_text("GATE") == "end" || get_number("HOLDS_END", 0) != 0) {
+    run_tasks(job, list_tasks("item-", 1), run_end_task, {.stage = "end"});
   }
   if (job.rank() == 0) std::printf("fingerprint %016lx\n", set.get_fingerprint());
 }
