@@ -31,6 +31,7 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 | O19 | A conversion reads shards only from the task's own directory | `Resume.ShardsOnLocalDisksAreCombinedWithAFurtherFile` |
 | An output directory is removed during a loop | Copies refill it, but it gets no manifest | `Resume.AJobContinuesItsOwnDirectoryThatHasLostItsManifest` |
 | All hosts of a finished loop's output reboot | A rebooted host no longer counts as a holder | `ReturnedHost.OutputSurvivesARebootOfAllItsHosts` |
+| Two jobs with `--nodes` in one directory | Only a job with one launcher knows which events are newer than its start | `ConcurrentReplay.AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob` |
 | A shared closing file, and two releases' conversions | Their books have other bytes | `Resume.HostsWithTheConversionsOfTwoReleasesShareAClosingFile` |
 
 ## The end of a job, and moved ranks
@@ -39,7 +40,6 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 |---|---|---|
 | R5, J21 | No running host can tell a late one the outcome | `ReplayJob.AHostThatStartsAfterTheEndLearnsThatTheJobHasSucceeded`, `ClusterOutcome.AHostThatStaysPartitionedSucceedsWithTheCompleteJob` |
 | A late stop, J30 | A timer of 0.25 s decides between a stop and a failure | `LateStop.GivesTheStatusOfAStop` |
-| A host without ranks, and long books | The outcome carries at most 16 KiB of books | `ReplayJob.ASpareWithoutTheTradeFileGetsLongBooksFromTheJob` |
 | An error beside "is not restarted" | The agent reports the exits that follow an agreed error | `ReplayJob.AnInvalidRowGivesOnlyItsOwnMessage` |
 | A pause in a stage | Moved ranks may make no call outside a stage | `ReturnedHost.APauseInAStageLeavesLaterCallsPossible` |
 
@@ -47,20 +47,7 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 
 | Bug | What the test counts | Test |
 |---|---|---|
-| S6, M1 | Bytes read: 64 MB with `--verify`, and 1.6 MB without | `ResourceUse.VerificationReadsTheEventsAtMostTwice` |
-| M3, 65,536 books | A follower's private memory: 120 MiB more than with one book | `ResourceUse.OnlyAHostsLeaderHoldsTheTablesOfAllBooks` |
-| S5 | Bytes that are stored for rows after the limit | `ResourceUse.TheRowsAfterTooManyBooksAreNotStored` |
-| S7 | The peak memory against the input's size | `ResourceUse.AMergeByTimeDoesNotHoldAllLongRowsAtOnce` |
-| S10 | Temporary files: 1,700 bytes a row | `ResourceUse.ChainsOfCorrectionsFitIntoTheDocumentedDiskSpace` |
-| A frequent key | Bytes written to refuse line 3: 60 MB for a file of 3.2 MB | `ResourceUse.TheRowsOfAFrequentKeyAreNotAllSentToOneTask` |
-| J25 | Files for each partition | `ResourceUse.PartitionsShareFiles` |
-| S4 | Block plans for each reader | `Scaling.TheReadersOfASetShareOneBlockPlan` |
-| S11, J12, 500 hosts | Connections for two requests to each of 200 hosts | `Scaling.ALeaderKeepsItsConnectionsTo200Hosts` |
-| Hosts are lost faster than copies are restored | Attempts without progress | `HostChurn.ALoopEndsIfEachAttemptLosesAHostAndNoneMakesProgress` |
-| S9 | A takeover under the limit that the launcher requires | `ReplayJob.ATakeoverRespectsTheDescriptorLimitOfEachHost` |
-| O21 | A replay under that limit | `ResourceUse.TheDescriptorLimitThatTheLauncherNamesSuffices` |
-
-The last two skip under sanitizers, which need descriptors to check a call or to print a report. The tests of S4, S11 and lost hosts show one cause in a unit, and not the whole job's symptom.
+| Many amendments of one trade | The peak memory against the input's size | `ResourceUse.TheAmendmentsOfOneTradeAreNotHeldInMemory` |
 
 ## Without a test
 
