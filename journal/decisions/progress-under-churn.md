@@ -42,6 +42,9 @@ The path for short extents saves about a tenth: a resume that restores 350 MB to
 The last two runs had no new step for 44 and 20 s, while a restoration took longer than the interval. Host 0 is never replaced, so it gradually gets a copy of everything, and then sends each lost host's share from
 its one core. That protects the output in this benchmark, and limits the speed.
 
+A night from 16 million rows, whose events must be restored too, finished in 35 s with 11 replacements and the right books. With 200,000 steps instead of 50,000 it takes 37 s without a fault. Under churn it had saved 80% of them,
+without a gap, when it was stopped after about 110 s.
+
 | When the steps wait | Verdict |
 |---|---|
 | After every loss | A single loss would stop a large job for its whole restoration, although a second loss costs only a recomputation. It also adds about 0.7 s to the night's failover, for the input alone |

@@ -20,3 +20,4 @@ been 600 MB for each hour.
 **Earlier releases** ignore these files. Their readers report missing output, and their resumes recompute it.
 
 **Tests.** `ManyPartitions.*`, and `FileCatalog.EachPartitionHasOneRangeInACombinedFileUntilItRepeatsAStepOrTheFileIsFull`. The expected failure used 64 partitions, which keep their own files, because a rank holds that many open.
+With combined files forced for every run, the nine fault sweeps of two copies passed once.
