@@ -50,6 +50,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Finishing a committed step under `survivors`](decisions/survivors.md)
 - [Forming epochs](decisions/epoch-formation.md)
 - [Groups of partitions, and copies without their input](decisions/groups-and-computed-copies.md)
+- [How a job reaches its hosts without ranks](decisions/notices-to-idle-hosts.md)
 - [How ranks wait when they outnumber the cores](decisions/waiting.md)
 - [Hung processes, and calls after a peer has closed](decisions/hung-processes.md)
 - [Interposing on MPI](decisions/mpi-interposition.md)
@@ -102,6 +103,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Slow, missing and lost hosts on 64 machines](decisions/slow-hosts-on-machines.md)
 - [Splitting the rank engine](decisions/engine-structure.md)
 - [Stages among the hosts' leaders](decisions/stages-among-leaders.md)
+- [Stages on 500 and 1,000 hosts](decisions/stages-on-many-hosts.md)
 - [Starting 4,096 ranks, and binding them to cores](decisions/launcher-start-up.md)
 - [Starting without a host](decisions/missing-hosts.md)
 - [Steps that suddenly cost more](decisions/work-budget.md)
@@ -111,14 +113,17 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Takeover](decisions/takeover.md)
 - [Tasks and data sets](decisions/tasks-and-data-sets.md)
 - [Testing the step loop against its sequential program](decisions/loop-simulation.md)
+- [The age of uncopied output](decisions/age-of-uncopied-output.md)
 - [The agent under a foreign launcher is an executable](decisions/agent-executable.md)
 - [The benchmark's workload and its check](decisions/benchmark-workload.md)
+- [The bytes and the waits of the pack](decisions/bytes-of-the-pack.md)
 - [The cheapest pattern that keeps uniform agreement](decisions/cheapest-agreement.md)
 - [The cipher and the send path of epoch datagrams](decisions/datagram-cipher.md)
 - [The conversion as stages of tasks](decisions/distributed-ingest.md)
 - [The conversion's CPU time, pages and stages](decisions/conversion-cpu-time.md)
 - [The end of a job is decided without I/O](decisions/one-owner-of-termination.md)
 - [The exact affine operator](decisions/affine-operator.md)
+- [The export runs beside the steps](decisions/export-beside-the-steps.md)
 - [The export](decisions/export.md)
 - [The first version](decisions/baseline.md)
 - [The history check](decisions/history-check.md)
@@ -126,6 +131,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The job's outcome depends on copy sets, not on disks](decisions/copies-of-finished-output.md)
 - [The known issues of release 0.4.0](decisions/known-issues-of-the-release.md)
 - [The life of a job on real machines](decisions/job-life-on-machines.md)
+- [The memory of 65,536 books](decisions/memory-of-many-books.md)
 - [The night on the step loop](decisions/night.md)
 - [The night with long vectors and a costly operator, on 64 machines](decisions/costly-night.md)
 - [The outcome of a job](decisions/job-outcome.md)
@@ -138,6 +144,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The replay as a chain of stages](decisions/staged-replay.md)
 - [The replay's output and recovery](decisions/replay-recovery.md)
 - [The replay's step](decisions/replay-step.md)
+- [The runbook's night, with verification](decisions/the-night-with-verification.md)
 - [The simulator and the Spin models](decisions/simulator.md)
 - [The Slurm recipe requeues its own job, and CI runs it on real Slurm](decisions/slurm-batch-node-and-preemption.md)
 - [The source layout, and one meaning for each term](decisions/source-layout.md)
@@ -157,6 +164,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Unknown positions are unequal by construction](decisions/unknown-positions.md)
 - [Vectorizing the replay's fold and hash](decisions/vectorized-kernel.md)
 - [Verifying a replay on all hosts](decisions/distributed-verification.md)
+- [Verifying events on the host that stores them](decisions/verification-on-the-storing-host.md)
 - [Waiting when ranks do not outnumber cores](decisions/spinning.md)
 - [What a closing file can show](decisions/what-a-closing-file-can-show.md)
 - [What a closing file records](decisions/closing-file-columns.md)
@@ -224,9 +232,14 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 - [Calls that were taken for each other](bugs/data-sets/identity-of-a-call.md)
 - [Damaged cells counted as copies](bugs/data-sets/damaged-copies.md)
+- [Readers repeated their work (S4, S6, M1)](bugs/data-sets/readers-repeated-their-work.md)
 - [Removals that took another call's set](bugs/data-sets/removal-by-key.md)
 - [The data sets of late and absent hosts](bugs/data-sets/sets-of-late-and-absent-hosts.md)
 - [What a conversion replaced, removed or adopted](bugs/data-sets/directories-of-a-conversion.md)
+
+### Limits
+
+- [The job's own load evicted healthy hosts (M2, S11)](bugs/limits/evictions-under-the-jobs-own-load.md)
 
 ### Trade files
 
@@ -248,6 +261,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A filter omitted events with a placeholder](bugs/input/filter-omits-placeholder.md)
 - [A filter turned a check off](bugs/input/filters-and-checks.md)
 - [A formula after a semicolon](bugs/input/formula-after-semicolon.md)
+- [A keyed night under `--date` sent all its events again](bugs/input/check-of-events-over-the-network.md)
 - [A name in an earlier closing file opened a second book](bugs/input/names-in-earlier-closing-files.md)
 - [A placeholder hid a multiplier or an account](bugs/input/placeholder-in-a-trade.md)
 - [A repeated cancellation missed the copy of its trade](bugs/input/repeated-cancellation-missed-its-trade.md)
@@ -265,6 +279,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A trade counted twice under another spelling of its identifier](bugs/input/spellings-of-an-identifier.md)
 - [A trade date after the first rows was not checked](bugs/input/late-trade-date.md)
 - [A trade with two identifiers was known by only one](bugs/input/trade-with-two-identifiers.md)
+- [All rows of a frequent key went to one task](bugs/input/frequent-key.md)
 - [Ambiguous trade files](bugs/input/ambiguous-files.md)
 - [Amendments whose values were not compared](bugs/input/values-of-amendments.md)
 - [An identifier in another letter case counted twice if both files mixed cases](bugs/input/identifier-case-in-mixed-files.md)
@@ -274,6 +289,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An overlap restored a cancelled trade with a blank `Exec ID`](bugs/input/overlap-with-blank-execution-identifiers.md)
 - [An unrelated amount confirmed a price in cents](bugs/input/unrelated-amount-confirmed-a-price.md)
 - [Cancellations across conversions](bugs/input/cancellations-across-conversions.md)
+- [Chains of corrections needed 19 times the documented disk space (S10)](bugs/input/disk-space-of-correction-chains.md)
 - [Columns that were assumed to be harmless](bugs/input/unused-columns.md)
 - [Comment and footer rules dropped trades (I3)](bugs/input/comments-dropped-trades.md)
 - [Comments and subtotals were data, and an accounting zero was none](bugs/input/comments-subtotals-and-accounting-zeros.md)
@@ -307,6 +323,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Statements in which a row is not one trade](bugs/input/broker-statements.md)
 - [The amount of an event without a quantity was not compared](bugs/input/amount-of-a-position.md)
 - [The files of unfinished writers were replayed (I6, I12)](bugs/input/unfinished-writers-were-replayed.md)
+- [The merge and the join held whole groups of rows](bugs/input/groups-held-in-memory.md)
 - [The new checks of successive nights refused right input, and missed repetitions](bugs/input/gaps-in-the-checks-of-successive-nights.md)
 - [The row table grew with the rows](bugs/input/unbounded-row-table.md)
 - [The sign of an amount was not compared](bugs/input/amount-signs.md)
@@ -314,6 +331,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Three checks took quadratic time on valid input](bugs/input/three-quadratic-loops.md)
 - [Times less than 238 ns apart counted as equal](bugs/input/nanosecond-times.md)
 - [Times that passed the order check without being compared](bugs/input/incomparable-times.md)
+- [Too many books were refused only after the whole parse](bugs/input/late-refusal-of-too-many-books.md)
 - [Two books became one, and one became two](bugs/input/identity-of-a-book.md)
 - [Two identifier columns shared one namespace](bugs/input/identifier-fallback-collision.md)
 - [Words in names depended on capitals and separators](bugs/input/words-in-column-names.md)
@@ -368,6 +386,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A sealed overlay blocked hosts that lacked its successor](bugs/membership/sealed-overlay.md)
 - [A spare said that it waits before the job had listed it](bugs/membership/spare-announced-before-its-listing.md)
 - [A subgroup ignored a takeover until the job recovered](bugs/membership/voters-of-a-takeover.md)
+- [A takeover exceeded a host's limits](bugs/membership/capacity-of-a-host.md)
 - [A view change counted the voters of an earlier membership](bugs/membership/voters-of-a-view-change.md)
 - [A view change or its decision never crossed a healed partition](bugs/membership/missed-view-change.md)
 - [A voter that was removed and had returned still counted as lost](bugs/membership/returned-voter-counted-as-lost.md)
@@ -453,6 +472,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A running host with other input counted as absent](bugs/night/running-host-with-other-input-counted-as-absent.md)
 - [A slewed clock looked like congestion, and `EOPNOTSUPP` like a cache miss](bugs/night/slewed-clocks-and-cached-shards.md)
 - [A verification did not wait `--recover-timeout` for a missing shard](bugs/night/verification-did-not-wait-for-a-shard.md)
+- [An exported file stayed on two hosts](bugs/night/export-file-on-two-hosts.md)
 - [An incomplete copy of a file was read although another host had all of it](bugs/night/incomplete-copy-was-read.md)
 - [An independent check of release 0.4.0](bugs/night/check-of-the-release.md)
 - [An independent check of the key ranges, the leaders' stages, the groups, early suspicion and the Parquet pages](bugs/night/check-of-the-redesigned-stages.md)
@@ -460,6 +480,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An option without a value, and files that `--closing` replaced](bugs/night/missing-option-values-and-closing-files.md)
 - [Copies of a trade file were compared only as a side effect of parsing](bugs/night/copies-were-compared-only-while-parsing.md)
 - [Exports of late hosts, and of release 0.4.0](bugs/night/exports-of-late-hosts-and-of-release-0-4.md)
+- [Five leads that the second set of testers had left](bugs/night/leads-of-the-second-testers.md)
 - [Formatting the result of many books exceeded the timeout](bugs/night/formatting-many-books-timed-out.md)
 - [One full disk failed the night](bugs/night/one-full-disk-failed-the-night.md)
 - [One host's lost input directory failed the job](bugs/night/lost-shard-manifest.md)
@@ -576,9 +597,12 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A deeply nested manifest crashed its readers](bugs/storage/nested-manifest.md)
 - [A directory of another run counted for this one](bugs/storage/directory-of-another-run.md)
 - [A drain before the first epoch, and a drain that blocked a required move](bugs/storage/drain-before-the-first-epoch.md)
+- [A drain between two stages stopped the job](bugs/storage/drain-between-two-stages.md)
 - [A drain counted the shards on a failed disk](bugs/storage/drain-counted-shards-on-a-failed-disk.md)
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
+- [A drain relied on what the ranks remembered](bugs/storage/drain-relied-on-the-ranks-memory.md)
 - [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
+- [A file for each of a million partitions](bugs/storage/a-file-for-each-partition.md)
 - [A job completed without a finished loop's output if no recovery followed the fault](bugs/storage/output-lost-without-a-recovery.md)
 - [A job failed although all ranks ran one command line with --resume](bugs/storage/resume-on-all-ranks-was-refused.md)
 - [A job failed if only some hosts had `--resume`](bugs/storage/resume-on-only-some-hosts.md)
