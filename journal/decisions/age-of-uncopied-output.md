@@ -27,8 +27,8 @@ Each figure is one run of the night, in the order of the runs. The cluster's fir
 
 | Window's work, block age, send interval, in ms | Window | Steps without a fault, s | Time without a new step, s |
 |---|---|---|---|
-| 600, 200, 100 (before) | 1,024 | 6.52 (first), 4.62, 4.54 | 2.81, 2.55, 2.42 |
-| **600, 100, 50 (chosen)** | 1,024 | 4.85 | 1.96 |
+| **600, 200, 100 (before, and kept)** | 1,024 | 6.52 (first), 4.62, 4.54 | 2.81, 2.55, 2.42 |
+| 600, 100, 50 | 1,024 | 4.85 | 1.96 |
 | A fixed window, 100, 50 | 512 | 4.74 | 1.86 |
 | 100, 100, 50, with checkpoints every 1, 2 and 5 s | 512 | 5.21, 5.27, 5.94 (with a pause of 1 s) | 1.61, 1.85, 1.76 |
 | 150, 60, 30 | 512 | 5.15 | 1.56 |
@@ -39,7 +39,7 @@ With generated trades, a block age of 100 ms and a window of 1,024, 512 and 256,
 
 **The target of 1.2 s is met for generated trades in one run, and missed for the night.** There 0.9 to 1.3 s pass before the first repeated step, whatever the delays are. A window of 256 comes closest, but makes all
 steps a third slower, and it has [halved their speed](stalled-hosts.md) on machines with more stalls. A window of 512 costs about a tenth. Every night would pay that, to save 0.3 s in one with a lost host. So the window keeps its share.
-The younger blocks cost about 6% of the steps in their one run, which is 0.5 s of a full night. By arithmetic they save only about 0.2 s, so a part of that run's gain is noise. `uncopied_output.hpp` derives all delays from one budget of 1 s.
+The younger blocks cost about 6% of the steps in their one run, which is 0.5 s of a full night. By arithmetic they save only about 0.2 s, so a part of that run's gain is noise. I chose them first (c1db1602), and then returned to the old ages, for the same reason as the window. `uncopied_output.hpp` derives all delays from one budget of 1 s.
 
 Three of the last six runs with young blocks had a pause or a slow scan of 1 to 1.5 s on one host, and none of the 26 runs before them had. Those were the cluster's last minutes, so the machines may be the cause. A limit on the disks' operations would explain it too.
 

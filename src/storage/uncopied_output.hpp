@@ -13,10 +13,10 @@ inline constexpr std::chrono::milliseconds kMaxUncopiedAge{1000};
 // machine. A smaller share shortens each failover, but slows all steps.
 inline constexpr std::chrono::milliseconds kMaxWindowWork = kMaxUncopiedAge * 6 / 10;
 // Until a block is closed.
-inline constexpr std::chrono::milliseconds kMaxBlockAge = kMaxUncopiedAge / 10;
+inline constexpr std::chrono::milliseconds kMaxBlockAge = kMaxUncopiedAge * 2 / 10;
 // A block that is mostly padding waits longer.
 inline constexpr std::chrono::milliseconds kMaxSmallBlockAge = kMaxUncopiedAge * 8 / 10;
 // Between the scans that send new blocks.
-inline constexpr std::chrono::milliseconds kSendInterval = kMaxUncopiedAge / 20;
+inline constexpr std::chrono::milliseconds kSendInterval = kMaxUncopiedAge / 10;
 
 }  // namespace rankscan::storage
