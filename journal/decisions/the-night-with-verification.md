@@ -37,3 +37,6 @@ Which of the three reasons discards the batches, and what does the export gain w
 
 - Two nights paused for lagging copies, for about 1.4 s each time.
 - One machine's disk stalled. It held a pack for 20 s without a message. Another night evicted a host for a slow disk, after which `verify` took 14.8 s, because one host reads all events of a neighbor that has left.
+
+## The question for the fourth cluster
+What does the runbook's command take with all changes, alternating with e79b130a, and with random keys? The targets name 64 machines, and no change has been timed together with the others.
