@@ -18,12 +18,16 @@ void ReleaseTracker::observe_subgroup(EpochDriver& epoch) {
 }
 
 // Returns true if the host must keep its ranks.
-bool ReleaseTracker::update_subgroup_need(const HostCondition& condition) {
+bool ReleaseTracker::update_subgroup_need(const HostCondition& condition, std::uint64_t epoch_id) {
+  const bool is_needed = subgroup_need_ != SubgroupNeed::kNone;
+  if (is_needed && need_epoch_id_.value_or(epoch_id) != epoch_id) subgroup_need_ = SubgroupNeed::kFinal;
+  need_epoch_id_ = is_needed ? std::optional(epoch_id) : std::nullopt;
   if (subgroup_state_ != ReleaseState::kGranted) return true;
-  if (subgroup_need_ == SubgroupNeed::kNone || subgroup_need_ == SubgroupNeed::kFinal) return false;
-  const bool is_granted = condition.release.state == ReleaseState::kGranted;
-  if (!is_granted && condition.is_epoch_running) return true;
-  subgroup_need_ = is_granted ? SubgroupNeed::kNone : SubgroupNeed::kFinal;
+  if (!is_needed || subgroup_need_ == SubgroupNeed::kFinal) return false;
+  // Another host's ranks can end the epoch for the drain before those of this host have published its statement.
+  if (condition.release.state != ReleaseState::kGranted) return condition.is_epoch_running;
+  subgroup_need_ = SubgroupNeed::kNone;
+  need_epoch_id_.reset();
   return false;
 }
 
@@ -68,7 +72,9 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
     return;
   }
   has_had_ranks_ |= formation.is_member();
-  release.is_held_by_subgroup = update_subgroup_need(condition);
+  const Membership* const epoch_membership = job.get_epoch_membership();
+  release.is_held_by_subgroup =
+      update_subgroup_need(condition, epoch_membership != nullptr ? epoch_membership->version.id : 0);
   ReleaseState& state = release.state;
   is_awaited_ |= is_named && directive.is_release_pending;
   should_repeat_request_ |= is_awaited_ && !condition.is_epoch_running && condition.is_in_loop;

@@ -40,19 +40,20 @@ class ReleaseTracker {
     kNone,
     kPossible,  // The latest stage has not answered.
     kCertain,   // A stage has had a task that only draining hosts can run.
-    kFinal,     // The epoch has failed in one of those states, so no statement releases this host.
+    kFinal,     // An epoch has ended in one of those states, so no statement releases this host.
   };
 
-  bool update_subgroup_need(const HostCondition& condition);
+  bool update_subgroup_need(const HostCondition& condition, std::uint64_t epoch_id);
   RegistrySummary summarize_sets(const Formation& formation);
 
   SetRegistry* set_registry_;
   MembershipVersion registry_version_;                    // Of the membership that `set_registry_` refers to.
   ReleaseState subgroup_state_ = ReleaseState::kGranted;  // Of the running stages. kPending overrides kUnknown.
   SubgroupNeed subgroup_need_ = SubgroupNeed::kNone;
-  bool has_had_ranks_ = false;  // During the drain.
-  bool is_awaited_ = false;     // A coordinator has waited for this host's release.
-  bool was_needed_ = false;     // By the latest statement of any epoch.
+  std::optional<std::uint64_t> need_epoch_id_;  // Of the job, while there is such a need.
+  bool has_had_ranks_ = false;                  // During the drain.
+  bool is_awaited_ = false;                     // A coordinator has waited for this host's release.
+  bool was_needed_ = false;                     // By the latest statement of any epoch.
   bool should_repeat_request_ = false;
   bool has_idle_wait_expired_ = false;
   bool is_refused_ = false;
