@@ -21,10 +21,11 @@ constexpr std::string_view kExportVersion = "rankscan-export 3";
 // The zeros are a part of the names that release 0.4.0 has given to its files.
 struct PlanIdFields {
   const ExportPlan& plan;
+  RunDescription run = plan.run;
   std::array<std::uint64_t, 3> zeros{};
 
   static auto get_fields(auto& self) {
-    return std::tie(self.plan.run, self.plan.encoder_version, self.plan.files, self.plan.export_id, self.zeros);
+    return std::tie(self.run, self.plan.encoder_version, self.plan.files, self.plan.export_id, self.zeros);
   }
 };
 
@@ -117,7 +118,11 @@ std::uint64_t compute_export_id(const SavedOutput& output, const ExportContent& 
                                 content.is_local ? hash_bytes(encode_fields(files)) : 0});
 }
 
-std::uint64_t compute_plan_id(const ExportPlan& plan) { return hash_bytes(encode_fields(PlanIdFields{plan})); }
+std::uint64_t compute_plan_id(const ExportPlan& plan) {
+  PlanIdFields fields{plan};
+  fields.run.metadata = remove_run_version(plan.run.metadata);  // No byte of a file depends on it.
+  return hash_bytes(encode_fields(fields));
+}
 
 ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::string encoder_version,
                             std::uint64_t range_bytes, const FileGrid& grid) {

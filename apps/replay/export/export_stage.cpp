@@ -27,9 +27,20 @@ TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
           .on_statistics = options.on_statistics};
 }
 
+StoredMarker read_stored_marker(const fs::path& path) {
+  return parse_marker(ExportDirectory(path, 0, 0).read_marker().value_or(""));
+}
+
+// Release 0.4.0 has recorded no plan, so only its own division by bytes keeps its committed files.
+FileGrid choose_grid(const ExportOptions& options) {
+  if (options.early_export == nullptr) return {};
+  const StoredMarker marker = read_stored_marker(options.directory);
+  return marker.plan_id && !marker.export_id ? FileGrid() : options.early_export->get_grid();
+}
+
 // The record of the plan that this host's marker belongs to, or an empty string.
 std::string read_committed_plan(const fs::path& path) {
-  const StoredMarker marker = parse_marker(ExportDirectory(path, 0, 0).read_marker().value_or(""));
+  const StoredMarker marker = read_stored_marker(path);
   if (!marker.export_id || !marker.plan_id) return "";
   return ExportDirectory(path, *marker.export_id, 0).read_plan(*marker.plan_id).value_or("");
 }
@@ -64,7 +75,7 @@ bool is_plan_feasible(const ExportPlan& plan, const SavedOutput& output) {
 ExportPlan prefer_committed_plan(ExportPlan plan, const ExportOptions& options, const SavedOutput& output) {
   if (options.content.is_local || plan.files.front().first_offset) return plan;
   const ExportDirectory directory(options.directory, plan.export_id, plan.job_id);
-  const std::optional<std::uint64_t> plan_id = parse_marker(directory.read_marker().value_or("")).plan_id;
+  const std::optional<std::uint64_t> plan_id = read_stored_marker(options.directory).plan_id;
   const std::string record = plan_id ? directory.read_plan(*plan_id).value_or("") : "";
   std::optional files = decode_fields<std::vector<ExportFile>>(std::as_bytes(std::span(record)));
   if (!files) return plan;
@@ -80,8 +91,8 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
   const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
     try {
-      const FileGrid grid = options.early_export != nullptr ? options.early_export->get_grid() : FileGrid();
-      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes, grid);
+      ExportPlan plan =
+          make_export_plan(saved, options.content, options.encoder_version, options.range_bytes, choose_grid(options));
       plan.attempt_number = options.attempt_number;
       return prefer_committed_plan(std::move(plan), options, saved);
     } catch (const Error& error) {

@@ -30,6 +30,8 @@ Json describe_record_type() {
           {"itemsize", sizeof(Record)}};
 }
 
+bool is_of_replay(const Json& metadata) { return metadata.contains("program") && metadata["program"] == kProgramName; }
+
 }  // namespace
 
 std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
@@ -54,7 +56,7 @@ std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
 
 std::optional<ReplayMetadata> decode_metadata(std::string_view metadata) {
   const Json object = Json::parse(metadata, nullptr, false);
-  if (!object.contains("program") || object["program"] != kProgramName) return std::nullopt;
+  if (!is_of_replay(object)) return std::nullopt;
   if (const Json version = object.value("run_version", Json(1)); version > kRunVersion) {
     throw InputError(
         fmt::format("the records have run_version {}; this release reads 1 to {}", version.dump(), kRunVersion));
@@ -66,6 +68,11 @@ std::optional<ReplayMetadata> decode_metadata(std::string_view metadata) {
                         get_names("source_files"),
                         get_names("key_columns"),
                         get_names("kept_columns")};
+}
+
+std::string remove_run_version(std::string_view metadata) {
+  Json object = Json::parse(metadata, nullptr, false);
+  return is_of_replay(object) && object.erase("run_version") != 0 ? object.dump() : std::string(metadata);
 }
 
 }  // namespace rankscan::replay

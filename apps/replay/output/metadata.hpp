@@ -35,5 +35,7 @@ struct ReplayMetadata {
 [[nodiscard]] std::string encode_metadata(BookLabels labels, const InputMetadata& input);
 // Returns nullopt if the metadata is not that of a replay.
 [[nodiscard]] std::optional<ReplayMetadata> decode_metadata(std::string_view metadata);
+// Returns a replay's metadata without its run_version, which a resume may raise. Any other text is unchanged.
+[[nodiscard]] std::string remove_run_version(std::string_view metadata);
 
 }  // namespace rankscan::replay

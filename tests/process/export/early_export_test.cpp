@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "replay/host_directories.hpp"
 
@@ -125,6 +126,41 @@ TEST_F(EarlyExport, TheFilesOfALostHostAreWrittenAgain) {
   kill_host(2);
   finish_job();
   expect_equal_repeated_export({0, 1});
+}
+
+using ExportOfRelease04 = HostDirectories;
+
+TEST_F(ExportOfRelease04, AResumeKeepsItsFilesAlthoughItRewritesTheMetadata) {
+  const fs::path stored = fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored/0.4.0";
+  fs::copy(stored / "trades.bin", get_path(0));
+  fs::copy(stored / "file-run", get_path(0, "output"));
+  fs::copy(stored / "file-run-export", get_path(0, "export"), fs::copy_options::recursive);
+  const fs::path path = get_path(0, "export/part-768cfbb57843ad2e-00000.csv");
+  fs::create_hard_link(path, get_path(0, "link"));
+  ASSERT_EQ(run_on_machine("replay -n 2 --steps 70 --fee-bps 1.5 --trades trades.bin --output output --resume "
+                           "--export export --export-format csv")
+                .exit_status,
+            0);
+  EXPECT_EQ(read_inode(path), read_inode(get_path(0, "link")));
+}
+
+// That release has divided the output as `records --export` does, and has recorded no plan.
+TEST_F(ExportOfRelease04, AResumeKeepsItsFilesAlthoughTheRunIsLargeEnoughForEarlyFiles) {
+  ASSERT_EQ(run_on_machine("convert --generate 3200000 --steps 100 -n 2 shards").exit_status, 0);
+  const std::string replay = "replay -n 2 --trades shards --output output --resume";
+  const std::string export_options = " --export export --export-format csv";
+  ASSERT_EQ(run_on_machine(replay).exit_status, 0);
+  ASSERT_EQ(run_on_machine("records output" + export_options).exit_status, 0);
+  const fs::path marker_path = get_path(0, "export/_export.json");
+  nlohmann::json marker = nlohmann::json::parse(read_file(marker_path));
+  for (const char* const name : {"export_id", "content_hash", "marker_xxh3"}) marker.erase(name);
+  std::ofstream(marker_path) << marker;
+  for (const fs::path& path : fs::directory_iterator(get_path(0, "export/.rankscan-export"))) {
+    if (path.filename() != "id") fs::remove_all(path);
+  }
+
+  ASSERT_EQ(run_on_machine(replay + export_options).exit_status, 0);
+  EXPECT_EQ(nlohmann::json::parse(read_file(marker_path))["files"], marker["files"]);
 }
 
 }  // namespace

@@ -1,0 +1,17 @@
+# A resume replaced every file of an export of release 0.4.0
+
+**Found by** a model reviewer, in the changes since d9b79fb7. No release has it.
+
+**Symptom.** Release 0.4.0 finished a night with `--export`. The same command with `--resume` then wrote all rows again under other file names, and removed
+the earlier files. The removal does not spare gathered copies. d9b79fb7 kept every file.
+
+**Cause.** That release has recorded no plan, so its files stay only if the plan gets the same id again. Two changes had altered that id, each by itself:
+
+- The id covers the run's metadata, to which a resume now adds `run_version`. This affected every run.
+- A run that is large enough for early files is divided by a grid, and no longer by bytes.
+
+**Fix.** The id omits `run_version`, and a directory with a marker of that release gets no grid. Such a directory has no early files anyway.
+
+**Tests.** `ExportOfRelease04.*`, one for each cause. The earlier test of such exports used only `records --export`, which has no grid and rewrites no manifest.
+
+**Wrong guess.** The grid seemed to be the only cause, until a run of the real release still gave other names with that fix.
