@@ -18,7 +18,8 @@ An idle host takes part in no call, and learned only the outcome, which has at m
 | The ranks wait for a **notice** that their agents deliver | Chosen. The membership and the outcome do not change, and stops, drains and recoveries treat the wait like any other final task |
 
 The ranks publish the files' versions at the first step, so a spare hashes during the steps. They wait before they write the books, and again before they confirm
-them, for a host that has joined meanwhile. Long books are part of that notice. The launcher's recomputation of the books is deleted; it remains for a `--verify` that only it has.
+them, for a host that has joined meanwhile. Long books are part of that notice. The launcher recomputes the books only if it has missed the notice, or for a `--verify` that only it has.
+That fallback was first deleted, and a review restored it, because a small night then failed on a host where it had succeeded.
 
 Silence is a count of messages, so a pause of the sender hides no host. Every second retry has no bytes, so a lossy link does not either. The idle host's reads have a deadline
 without progress, because its blocked disk would otherwise stop the job (`NightWithLateCopy.ABlockedReadOfItDelaysTheJobOnlyForTheIoTimeout`). `IdleHostNotice.*` tests the state machines.
@@ -35,5 +36,4 @@ The launcher of `rankscan run` does not know its program.
 ## What it costs
 - A replay with `--nodes` has two more all-reduces. With an idle host, each informing agent polls every 20 ms.
 - The job waits for a spare that is still hashing, and once for about 3 s for a listed host that is silent.
-- A host that is silent at the end no longer recomputes books that exceed the outcome. It exits with 1.
 - A host that joins between the last wait and the outcome has not answered the job, and is not compared.

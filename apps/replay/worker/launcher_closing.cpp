@@ -18,6 +18,8 @@ namespace {
 
 // Staged files that remain are harmless, so a blocked disk delays the launcher's exit by no more than this.
 constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
+// One process converts and replays them within seconds.
+constexpr std::uint64_t kMaxRecomputedEventCount = 10'000'000;
 
 // `access` owns its data, because it outlives a timeout.
 void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
@@ -45,27 +47,31 @@ bool can_fit_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
   return compress_bytes(std::as_bytes(std::span(text))).size() <= kMaxSummaryBaseBooksBytes;
 }
 
-[[noreturn]] void throw_missing_events(const std::exception& cause) {
+[[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
   throw InputError(
-      fmt::format("this host had no ranks at its end and lacks the events for --verify: {}", cause.what()));
+      fmt::format("this host had no ranks at its end and lacks the events to recompute the "
+                  "books for {}; copy the closing file from a host that had ranks: {}",
+                  option, cause.what()));
 }
 
-void verify_result(const ReplayConfig& config, const ResultSummary& agreed,
-                   const std::function<InputConfig()>& prepare_input) try {
-  print_diagnostic("recomputing the books with a sequential replay, for --verify");
+// Returns the text of the closing file.
+std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
+                            const std::function<InputConfig()>& prepare_input) try {
+  print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
   const InputConfig input = prepare_input();
   const Snapshot result = replay_sequentially(input, config.surcharge, agreed.step_count);
-  const std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
+  std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
   if (result.digest != agreed.digest || hash_closing_text(text) != agreed.books_hash) {
-    throw std::runtime_error(
-        fmt::format("--verify: the sequential replay on this host has the digest {:016x} or other books than the job, "
-                    "whose digest is {:016x}",
-                    result.digest, agreed.digest));
+    throw std::runtime_error(fmt::format(
+        "{}: the sequential replay on this host has the digest {:016x} or other books than the job, whose digest is "
+        "{:016x}",
+        option, result.digest, agreed.digest));
   }
+  return text;
 } catch (const InputError& error) {
-  throw_missing_events(error);
+  throw_missing_events(option, error);
 } catch (const std::system_error& error) {
-  throw_missing_events(error);
+  throw_missing_events(option, error);
 }
 
 }  // namespace
@@ -128,15 +134,18 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
       *is_file_missing = !write.is_delivered(agreed.books_hash, agreed.job_id);
     });
   }
-  if (config.is_verified && !agreed.is_verified) verify_result(config, agreed, prepare_input);
+  std::optional<std::string> text =
+      config.is_verified && !agreed.is_verified
+          ? recompute_books(config, agreed, "--verify", prepare_input)
+          : extract_books(agreed.compressed_books.empty() ? received_books : agreed.compressed_books, agreed);
   if (!*is_file_missing) return;
-  const std::optional<std::string> text =
-      extract_books(agreed.compressed_books.empty() ? received_books : agreed.compressed_books, agreed);
-  if (!text) {
+  if (!text && agreed.event_count > kMaxRecomputedEventCount) {
     throw std::runtime_error(
-        "this host had no ranks at its end, and did not answer when the job sent the books; copy the closing file "
-        "from a host that had ranks");
+        fmt::format("this host had no ranks at its end, did not answer when the job sent the books, and does not "
+                    "recompute them from {} events; copy the closing file from a host that had ranks",
+                    agreed.event_count));
   }
+  if (!text) text = recompute_books(config, agreed, "--closing", prepare_input);
   access_closing_file(config,
                       std::bind_front(&LateClosingWrite::write_books, closing.get_write(), *text, agreed.job_id));
 }

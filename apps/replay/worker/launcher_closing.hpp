@@ -46,8 +46,8 @@ class LauncherClosing {
 };
 
 // For the launcher of a host that had no ranks when the job completed with the result `agreed`. `received_books` are
-// those of an IdleHostNotice, or empty. If only this host has --verify, it replays `prepare_input()`. Throws if it
-// lacks the books or the events, or gets another result.
+// those of an IdleHostNotice, or empty. If neither provides what `config` asks for, it recomputes the books from
+// `prepare_input()`. Throws if it cannot, or if it gets another result.
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, Bytes received_books,
                              const LauncherClosing& closing, const std::function<InputConfig()>& prepare_input);
 

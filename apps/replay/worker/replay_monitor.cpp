@@ -1,14 +1,10 @@
 #include "replay/worker/replay_monitor.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <charconv>
 #include <stdexcept>
-#include <system_error>
 
 #include "base/assert.hpp"
 #include "base/field_codec.hpp"
@@ -31,9 +27,9 @@ std::optional<ResultSummary> parse_result_summary(const std::string& text) {
 
 ReplayMonitor::ReplayMonitor(std::size_t max_result_bytes)
     : memory_(sizeof(ReplayProgress) + 2 * max_result_bytes),
-      state_file_(::memfd_create("replay-states", MFD_CLOEXEC)) {
-  if (!state_file_.is_open()) throw std::system_error(errno, std::generic_category(), "cannot create a file in memory");
-  fmt::format_to(progress_.state_file_path.data(), "/proc/{}/fd/{}", ::getpid(), state_file_.get());
+      state_file_(File::create_in_memory("the states for --verify")) {
+  auto& path = progress_.state_file_path;
+  state_file_->get_descriptor_path().string().copy(path.data(), path.size() - 1);
   progress_.max_result_bytes = max_result_bytes;
   enter_stage("start");
 }

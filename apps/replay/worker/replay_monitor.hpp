@@ -17,7 +17,7 @@
 #include "rankscan/step_program.hpp"
 #include "rankscan/tasks.hpp"
 #include "replay/config.hpp"
-#include "system/file_descriptor.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 
@@ -51,12 +51,13 @@ struct ResultSummary {
   std::uint64_t job_id = 0;      // It is in the receipts of the closing file.
   // The text of the closing file, compressed, or empty if it is too long.
   std::vector<std::byte> compressed_books{};
+  std::uint64_t event_count = 0;
   std::vector<std::byte> run_identity{};  // From ReplayWorkerOptions::encode_run_identity, with --output.
   MarkerSummary marker{};                 // With --export.
 
   static auto get_fields(auto& self) {
     return std::tie(self.digest, self.books_hash, self.is_verified, self.step_count, self.job_id, self.compressed_books,
-                    self.run_identity, self.marker);
+                    self.event_count, self.run_identity, self.marker);
   }
 };
 
@@ -166,9 +167,9 @@ class ReplayMonitor {
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_stage_seconds() const;
   // Of the stages that have tasks.
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_idle_seconds() const;
-  // Every rank calls it before the steps.
   // Throws InputError if the books exceed the memory, except on a spare. Otherwise they limit this host's takeovers.
   void check_book_count(std::uint64_t book_count, const ReplayConfig& config);
+  // Every rank calls it before the steps.
   void set_loop_size(std::uint64_t step_count, std::uint64_t partition_count) noexcept {
     progress_.total_step_count = step_count;
     progress_.partition_count = partition_count;
@@ -195,7 +196,7 @@ class ReplayMonitor {
   [[nodiscard]] char* get_result_slot(std::uint32_t slot) const noexcept;
 
   apps::WorkerMemory memory_;
-  FileDescriptor state_file_;  // Only the launcher's monitor has it.
+  std::optional<File> state_file_;  // Only the launcher's monitor has it.
   ReplayProgress& progress_ = *reinterpret_cast<ReplayProgress*>(memory_.get_address());
   double launch_seconds_ = apps::get_monotonic_seconds() - apps::get_seconds_since_launch();  // On the monotonic clock.
 };

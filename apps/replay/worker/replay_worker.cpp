@@ -329,6 +329,7 @@ class ReplayWorker {
   void write_summary(const Snapshot& result, const ClosingBooks& books, const std::optional<ExportSummary>& exported) {
     const EventSource& source = rules_->get_source();
     ResultSummary summary = summarize_result(result, books, samples_.has_value(), communicator_.get_job_id());
+    summary.event_count = source.get_event_count();
     if (!config_.output_directory.empty()) summary.run_identity = options_.encode_run_identity(config_, source);
     if (exported) summary.marker = summarize_marker(*exported);
     monitor_.on_export_audited(summary.marker.hash);

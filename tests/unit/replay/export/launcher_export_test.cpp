@@ -8,6 +8,7 @@
 
 #include "harness/subprocess.hpp"
 #include "replay/export/export_directory.hpp"
+#include "replay/sequential_replay.hpp"
 #include "replay/worker/launcher_closing.hpp"
 
 namespace rankscan::replay {
@@ -102,11 +103,24 @@ TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
   }
 }
 
-TEST_F(LauncherWithoutRanks, FailsAtOnceWithoutTheBooks) {
+TEST_F(LauncherWithoutRanks, RecomputesTheBooksOfASmallNightThatItHasNotReceived) {
+  config.closing_path = directory.get_path() / "books.csv";
+  InputConfig input{.event_count = 1000, .book_count = 3};
+  const Snapshot result = replay_sequentially(input);
+  const ClosingBooks books(EventSource(input).list_closing_books(result.books));
+  const ResultSummary summary{.digest = result.digest,
+                              .books_hash = hash_closing_text(books.text),
+                              .step_count = 1,
+                              .event_count = input.event_count};
+  run_final_tasks_locally(config, summary, {}, LauncherClosing(config, true), [&] { return input; });
+  EXPECT_EQ(test::read_file(config.closing_path), books.text);
+}
+
+TEST_F(LauncherWithoutRanks, DoesNotRecomputeTheBooksOfALargeNight) {
   config.closing_path = directory.get_path() / "books.csv";
   const LauncherClosing closing(config, true);
   const auto prepare_input = []() -> InputConfig { throw std::logic_error("the input was read"); };
-  EXPECT_THAT([&] { run_final_tasks_locally(config, {}, {}, closing, prepare_input); },
+  EXPECT_THAT([&] { run_final_tasks_locally(config, {.event_count = 1'000'000'000}, {}, closing, prepare_input); },
               ThrowsMessage<std::runtime_error>(HasSubstr("copy the closing file from a host that had ranks")));
 }
 
