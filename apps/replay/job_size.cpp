@@ -74,8 +74,7 @@ void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::
                                  : "use a machine with more memory or fewer --cores";
   throw InputError(
       fmt::format("{} books on {} ranks of the machine {}{} need about {} MiB of memory, but {} MiB are available; {}, "
-                  "or split the "
-                  "input by symbol",
+                  "or split the input by symbol",
                   book_count, share.rank_count, get_host_name(), takeover, estimate_with(share.rank_count) >> 20U,
                   available_bytes >> 20U, advice));
 }

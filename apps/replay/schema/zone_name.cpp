@@ -44,6 +44,7 @@ constexpr auto kTimeWords =
     std::to_array<std::string_view>({"TIMESTAMP", "DATETIME", "TIME", "DATE", "时间", "時間", "時刻", "시간"});
 
 bool is_word_byte(char byte) { return is_letter(byte) || !is_ascii({&byte, 1}); }
+
 struct Word {
   std::string_view text;
   std::size_t offset = 0;

@@ -67,14 +67,20 @@ TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItPacksThem) {
   std::ofstream(memory_path) << "MemAvailable: 102400 kB\n";
   const std::string setup = "mount --bind " + memory_path + " /proc/meminfo";
   if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount in a user namespace";
-  const ProcessResult result =
-      Subprocess(make_isolated_command(
-                     setup, make_rankscan_command("replay -n 2", {"--trades", write_trades_of_many_books(directory),
-                                                                  "--output", directory.get_path() / "output"})))
-          .wait();
-  EXPECT_EQ(result.exit_status, 1) << result;
-  EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 2 ranks of the machine"));
-  EXPECT_FALSE(exists(directory.get_path() / "output/events"));
+  const std::string trades = write_trades_of_many_books(directory);
+  const std::string shards = directory.get_path() / "shards";
+  const std::string output = directory.get_path() / "output";
+  // Shards have no conversion, so the check before the first step must refuse them.
+  ASSERT_EQ(run_rankscan("convert -n 2", {trades, shards}).exit_status, 0);
+  for (const std::string& input : {trades, shards}) {
+    const ProcessResult result =
+        Subprocess(
+            make_isolated_command(setup, make_rankscan_command("replay -n 2", {"--trades", input, "--output", output})))
+            .wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 2 ranks of the machine"));
+    EXPECT_FALSE(exists(directory.get_path() / "output/events"));
+  }
 }
 
 TEST(JobSize, OnlyLongVectorsExtendTheTimeout) {

@@ -119,7 +119,7 @@ class ConcurrentReplay : public KeptFiles {
         PathFault{"block", "open", "trades.csv", "replay-worker"}.make_wrapper(get_path("blocked"));
     std::ranges::move(make_rankscan_command("replay -n 3 " + options, paths), std::back_inserter(command));
     Subprocess blocked_job(command);
-    EXPECT_TRUE(wait_until([&] { return exists(get_path("blocked")); }));
+    EXPECT_TRUE(wait_until([&] { return exists(get_path("blocked")); })) << blocked_job.read_standard_error();
     EXPECT_EQ(run_rankscan("replay -n 2", paths).exit_status, 0);
     const DirectoryContent content = read_directory_content(get_path("output/events"));
     remove(get_path("blocked"));
