@@ -13,7 +13,7 @@ Both stages use about 11 core-seconds of a host. [The night's entry](the-night-w
 | **Unnamed files, written at idle priority from the blocks on disk** | Chosen |
 
 ## The design
-The host's leader starts one `SCHED_IDLE` thread for each core. A block reaches the disk only after its steps are verified, and a repeated step has the same bytes, so the threads need no checkpoint.
+The host's leader starts one writer for each core, which encodes on a `SCHED_IDLE` thread. A block reaches the disk only after its steps are verified, and a repeated step has the same bytes, so the threads need no checkpoint.
 They write with `O_TMPFILE`. The stage later links a file to the staged name that its task would have written, so the check of the totals, the publication and the marker are unchanged. Any failure before that only leaves the task its work.
 
 The files must match a plan that does not exist yet. The plan had followed the stored bytes. For a large replay it now follows a grid that the event count fixes: one group of partitions in one of equal step ranges.
@@ -32,6 +32,13 @@ One program with the threads on and off, alternating, on two clusters of 64 mach
 
 The runs marked \* [discarded batches](the-night-with-verification.md#late-cells). Without those, the steps take 2 to 3 s longer and the export 6 to 7 s less. On a machine without idle cores nothing is gained.
 
+## A lock in a thread without a core
+The first version also read and wrote at idle priority. A model tester ran it beside one busy process for each core: the steps took 8.7 s instead of under 1 s, and healthy hosts were evicted for a slow disk.
+A direct read holds ext4's inode lock until its thread runs again, and the loop's next block waited for that. The idle thread now only computes, and passes each file operation to a thread of normal priority (`run_idle_task`).
+The tester's script then showed a longest pause of 0.1 s in two runs. `EarlyExport.*` fail any read or write of a file by the idle thread.
+
+On such a machine the process still exits only when that thread has had a core once more.
+
 ## What is left
 The stage still takes 4 s for 2 core-seconds of a host. Half of that is the slow hosts' own files, which only they and four partners can write. The rest is the list of 5,632 results, which all 64 ranks of a host receive and decode.
 
@@ -40,4 +47,5 @@ Running the whole export among the leaders would remove that, and about 15 calls
 
 ## Wrong guesses
 - That the profile's two largest entries on AMD processors, 28 and 25 ns a record, were stalls with a simple cure. The first was the sum of all columns' lambdas, and the second the dictionary's cache misses.
+- That `SCHED_IDLE` was safe, because the cores would idle once the steps blocked. That holds only without other programs.
 - That the threads would leave a saturated host alone. Hosts that lost 16 of 42 core-seconds still ran them for as long as the median host, between their ranks' turns. Their stolen share did not rise, so nothing pauses the threads.

@@ -1,7 +1,6 @@
 #include "replay/export/early_export.hpp"
 
 #include <pthread.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -101,8 +100,6 @@ class EarlyExport::Writer {
   void run_thread() {
     share_.enter_host_thread();
     ::pthread_setname_np(::pthread_self(), "early-export");
-    const sched_param parameters{};
-    if (::sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
     const EarlyExportOptions& options = state_->options;
     // A committed export keeps its files.
     if (fs::exists(options.export_directory / kExportMarkerName)) return;
@@ -119,7 +116,9 @@ class EarlyExport::Writer {
                          options.content);
       }
       File file = File::create_linkable(options.export_directory);
-      const ExportedFile summary = exporter->write_file(*output, {range}, file, stop_token_);
+      ExportedFile summary;
+      run_idle_task(
+          [&](const IoRunner& run_io) { summary = exporter->write_file(*output, {range}, file, stop_token_, run_io); });
       const std::scoped_lock lock(state_->mutex);
       if (state_->is_closed) return;
       state_->files.try_emplace(

@@ -26,12 +26,47 @@ class FileChecksum {
   std::uint64_t byte_count_ = 0;
 };
 
-template <typename Operation>
-auto read_output(const Operation& operation) try {
-  return operation();
-} catch (const Error& error) {
-  throw UnreadableOutput(error.what());
-}
+// Like an OutputCursor, but it reads many extents in one call of the IoRunner.
+class ExtentReader {
+ public:
+  ExtentReader(const SavedOutput& output, const OutputRange& range, const IoRunner& run_io)
+      : output_(output), range_(range), run_io_(run_io) {}
+
+  std::optional<OutputExtent> read_extent() {
+    if (next_index_ == extents_.size()) run_io_([this] { fill_buffer(); });
+    if (next_index_ == extents_.size()) return std::nullopt;
+    const auto& [extent, offset] = extents_[next_index_++];
+    return OutputExtent{extent.step, extent.partition, Bytes(bytes_).subspan(offset, extent.bytes.size())};
+  }
+
+ private:
+  void fill_buffer() try {
+    constexpr std::size_t kBufferBytes = 256 << 10U;
+    if (!cursor_) cursor_ = output_.make_cursor({range_});
+    extents_.clear();
+    bytes_.clear();
+    next_index_ = 0;
+    while (!is_at_end_ && bytes_.size() < kBufferBytes) {
+      const std::optional<OutputExtent> extent = cursor_->read_extent();
+      is_at_end_ = !extent;
+      if (!extent) return;
+      bytes_.resize(bytes_.size() + -bytes_.size() % alignof(std::max_align_t));
+      extents_.emplace_back(*extent, bytes_.size());
+      bytes_.insert(bytes_.end(), extent->bytes.begin(), extent->bytes.end());
+    }
+  } catch (const Error& error) {
+    throw UnreadableOutput(error.what());
+  }
+
+  const SavedOutput& output_;
+  const OutputRange& range_;
+  const IoRunner& run_io_;
+  std::optional<OutputCursor> cursor_;
+  bool is_at_end_ = false;
+  std::vector<std::pair<OutputExtent, std::size_t>> extents_;  // With the offset of each one's copy in bytes_.
+  std::vector<std::byte> bytes_;
+  std::size_t next_index_ = 0;
+};
 
 }  // namespace
 
@@ -43,7 +78,7 @@ FileExporter::FileExporter(const RunDescription& run, const ExportContent& conte
       write_buffer_(allocate_aligned(kWriteBytes, kDirectIoAlignment)) {}
 
 ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFile& planned, File& file,
-                                      const std::stop_token& stop_token) {
+                                      const std::stop_token& stop_token, const IoRunner& run_io) {
   FileChecksum checksum;
   // New pages of the cache took a quarter of the export's CPU time on virtual machines, and nothing reads them.
   const auto append_bytes = [&](Bytes bytes) {
@@ -52,7 +87,8 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
       const Bytes part = bytes.first(std::min(bytes.size(), kWriteBytes - offset));
       std::ranges::copy(part, write_buffer_.get() + offset);
       checksum.add_bytes(part);
-      if (offset + part.size() == kWriteBytes) file.write_next_directly({write_buffer_.get(), kWriteBytes});
+      if (offset + part.size() == kWriteBytes)
+        run_io([&] { file.write_next_directly({write_buffer_.get(), kWriteBytes}); });
       bytes = bytes.subspan(part.size());
     }
   };
@@ -63,8 +99,8 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
     batch_.clear();
   };
   std::optional<std::uint64_t> offset = planned.first_offset;
-  OutputCursor cursor = read_output([&] { return output.make_cursor({planned.range}); });
-  while (const std::optional<OutputExtent> extent = read_output([&] { return cursor.read_extent(); })) {
+  ExtentReader reader(output, planned.range, run_io);
+  while (const std::optional<OutputExtent> extent = reader.read_extent()) {
     const std::uint64_t record_count = source_->begin_extent(*extent, offset).record_count;
     if (offset) *offset += record_count;
     while (source_->select_next_records(UINT64_MAX)) {
@@ -75,7 +111,7 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
   }
   flush_batch();
   std::ranges::for_each(encoder_->finish_file(), append_bytes);
-  file.write_next({write_buffer_.get(), checksum.get_byte_count() % kWriteBytes});
+  run_io([&] { file.write_next({write_buffer_.get(), checksum.get_byte_count() % kWriteBytes}); });
   return {.row_count = row_count,
           .byte_count = checksum.get_byte_count(),
           .checksum = checksum.get_checksum(),

@@ -7,6 +7,7 @@
 
 #include "base/aligned_buffer.hpp"
 #include "replay/export/export_marker.hpp"
+#include "replay/export/idle_task.hpp"
 #include "replay/export/table_encoder.hpp"
 #include "system/file.hpp"
 
@@ -24,8 +25,9 @@ class FileExporter {
   FileExporter(const RunDescription& run, const ExportContent& content);
 
   // Returns the counts and the checksum of `file`, which is empty before and not synchronised after.
-  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const ExportFile& planned, File& file,
-                                        const std::stop_token& stop_token);
+  [[nodiscard]] ExportedFile write_file(
+      const SavedOutput& output, const ExportFile& planned, File& file, const std::stop_token& stop_token,
+      const IoRunner& run_io = [](const auto& operation) { operation(); });
 
  private:
   std::unique_ptr<RecordSource> source_;
