@@ -31,6 +31,8 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 | O19 | A conversion reads shards only from the task's own directory | `Resume.ShardsOnLocalDisksAreCombinedWithAFurtherFile` |
 | An output directory is removed during a loop | Copies refill it, but it gets no manifest | `Resume.AJobContinuesItsOwnDirectoryThatHasLostItsManifest` |
 | All hosts of a finished loop's output reboot | A rebooted host no longer counts as a holder | `ReturnedHost.OutputSurvivesARebootOfAllItsHosts` |
+| The only copy of a part is removed in the export | The stage's error ends the job before the loop checks its output again | `RemovalInTheExport.TheOnlyCopyOfAPartIsRecomputed` |
+| An export directory is removed in its stage | Only the publication and the audit expect that | `RemovalInTheExport.TheExportDirectoryIsCreatedAgain` |
 | Two jobs with `--nodes` in one directory | Only a job with one launcher knows which events are newer than its start | `ConcurrentReplay.AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob` |
 | A shared closing file, and two releases' conversions | Their books have other bytes | `Resume.HostsWithTheConversionsOfTwoReleasesShareAClosingFile` |
 
