@@ -151,9 +151,10 @@ class LeaderGroup {
   std::deque<ServiceClient> service_clients_;  // By host index, on the coordinator.
 
   std::mutex mutex_;  // Guards the rest.
-  std::condition_variable_any
-      changed_;  // An urgent message or a gather's last value has arrived, or a service has begun.
-  std::condition_variable_any message_added_;  // It is urgent, or the first that some child lacks.
+  // An urgent message or a gather's last value has arrived, or a service has begun.
+  std::condition_variable_any changed_;
+  // A message has arrived that is urgent, or the first that some child lacks.
+  std::condition_variable_any message_added_;
   std::deque<Message> messages_;
   std::uint64_t first_index_ = 0;
   std::uint64_t urgent_end_index_ = 0;

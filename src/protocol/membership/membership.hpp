@@ -100,13 +100,13 @@ struct Membership {
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
   // In a job: its voters begin an overlay, to which the view changes of all communicators move.
   [[nodiscard]] bool has_overlay() const { return epoch_count > 0; }
-  // The job's latest epoch.
   // See EpochSettings::host_set_id.
   [[nodiscard]] std::uint64_t compute_host_set_id() const {
     std::uint64_t host_set_id = 0;
     for (const Peer& peer : hosts) host_set_id += peer.incarnation;
     return host_set_id;
   }
+  // The job's latest epoch.
   [[nodiscard]] std::uint64_t get_job_epoch_id() const { return job_epoch_id.value_or(version.id); }
   // Returns the index into `hosts`, or nullopt.
   [[nodiscard]] std::optional<int> find_host(int host_id) const;
