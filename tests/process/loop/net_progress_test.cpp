@@ -1,4 +1,6 @@
 // One bound ends the attempts of a loop or a stage that make no net progress, whatever fails them.
+#include <unistd.h>
+
 #include <atomic>
 #include <thread>
 
@@ -11,20 +13,33 @@ namespace {
 constexpr const char* kMessage = "50 consecutive attempts have made no net progress";
 constexpr std::uint64_t kManyFailureCount = 55;
 
-using NetProgress = DepositLoopTest;
-
-// No process lives through more than three attempts.
-TEST_F(NetProgress, ALoopEndsIfEachAttemptLosesAnotherRankAtTheSameStep) {
-  const auto run_loop = [] {
-    Communicator job = Communicator::connect();
-    const auto kill_rank = [&](std::uint64_t step) {
-      if (step == 40 && std::cmp_equal(job.get_recovery_count() % 3, job.rank())) std::raise(SIGKILL);
+class NetProgress : public DepositLoopTest {
+ protected:
+  // Three ranks take turns to call `inject_fault`, so no process lives through more than three attempts.
+  static void expect_bounded_attempts(const std::string& launch_options, const std::function<void()>& inject_fault) {
+    const auto run_loop = [&] {
+      Communicator job = Communicator::connect();
+      const auto on_apply = [&](std::uint64_t step) {
+        if (step == 40 && std::cmp_equal(job.get_recovery_count() % 3, job.rank())) inject_fault();
+      };
+      print_record(catch_error([&] { DepositLoop{.on_apply = on_apply}.run_steps(job); }).message());
     };
-    print_record(catch_error([&] { DepositLoop{.on_apply = kill_rank}.run_steps(job); }).message());
-  };
-  const Records records = run_processes("-n 3 --max-restarts 1000 --timeout 30s", run_loop);
-  expect_equal_records(records, 3);
-  EXPECT_THAT(records.at(0), testing::ElementsAre(testing::HasSubstr(kMessage)));
+    const Records records = run_processes("-n 3 --max-restarts 1000 --timeout 30s" + launch_options, run_loop);
+    expect_equal_records(records, 3);
+    EXPECT_THAT(records.at(0), testing::ElementsAre(testing::HasSubstr(kMessage)));
+  }
+};
+
+TEST_F(NetProgress, ALoopEndsIfEachAttemptLosesAnotherRankAtTheSameStep) {
+  expect_bounded_attempts("", [] { std::raise(SIGKILL); });
+}
+
+// A restarted agent changes the set of hosts, which resets the count of timeouts.
+TEST_F(NetProgress, ALoopEndsIfEachAttemptLosesAnotherHostAtTheSameStep) {
+  expect_bounded_attempts(" --virtual-nodes 3", [] {
+    ::kill(::getppid(), SIGKILL);
+    while (true) ::pause();
+  });
 }
 
 // Every fifth attempt lasts long enough for a snapshot. The others fail in their first step.

@@ -56,22 +56,24 @@ class LeaderGroupTest : public testing::Test {
       threads.emplace_back(function, host, std::ref(groups_[host]));
   }
 
+  void expect_gathers(std::size_t gather_count) {
+    run_on_all_hosts([&](std::size_t host, LeaderGroup& group) {
+      for (std::size_t offset = 0; offset < 1000 * gather_count; offset += 1000) {
+        std::vector<std::size_t> expected(groups_.size());
+        std::iota(expected.begin(), expected.end(), offset);
+        EXPECT_EQ(group.gather_values(offset + host), expected);
+      }
+      EXPECT_EQ(group.broadcast_value(host, groups_.size() - 1), groups_.size() - 1);
+    });
+  }
+
   std::atomic<int> request_count_ = 0;
   std::atomic<std::size_t> coordinator_request_count_ = 0;
   std::deque<LeaderGroup> groups_;
   std::deque<transport::RequestServer> servers_;
 };
 
-TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) {
-  run_on_all_hosts([](std::size_t host, LeaderGroup& group) {
-    for (std::size_t offset = 0; offset < 4000; offset += 1000) {
-      std::vector<std::size_t> expected(kHostCount);
-      std::iota(expected.begin(), expected.end(), offset);
-      EXPECT_EQ(group.gather_values(offset + host), expected);
-    }
-    EXPECT_EQ(group.broadcast_value(host, kHostCount - 1), kHostCount - 1);
-  });
-}
+TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) { expect_gathers(4); }
 
 class LargeLeaderGroupTest : public LeaderGroupTest {
  protected:
@@ -84,9 +86,7 @@ class LargeLeaderGroupTest : public LeaderGroupTest {
 // The coordinator's children send their values, or fetch the result. Some requests are repeated.
 TEST_F(LargeLeaderGroupTest, AGatherCostsTheCoordinatorFewerRequestsThanThereAreHosts) {
   constexpr std::size_t kGatherCount = 10;
-  run_on_all_hosts([](std::size_t host, LeaderGroup& group) {
-    for (std::size_t index = 0; index < kGatherCount; ++index) EXPECT_EQ(group.gather_values(host).at(host), host);
-  });
+  expect_gathers(kGatherCount);
   EXPECT_LT(coordinator_request_count_, kGatherCount * kLargeHostCount * 3 / 4);
 }
 
