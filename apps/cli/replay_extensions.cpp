@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "replay/input/input_error.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 #include "replay/worker/notice_channel.hpp"
 #include "replay/worker/replay_monitor.hpp"
@@ -40,14 +41,19 @@ std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor
   };
 }
 
-agent::NoticeHandlers make_notice_handlers(const std::string& channel_path,
-                                           std::function<replay::TradeInput()> read_input, Nanoseconds io_timeout_ns) {
+agent::NoticeHandlers make_notice_handlers(const std::string& channel_path, replay::TradeInput input,
+                                           Nanoseconds io_timeout_ns) {
   const auto get_channel = open_lazily<replay::NoticeChannel>(channel_path);
-  const auto process_notice = [channel_path, read_input = std::move(read_input), io_timeout_ns](Bytes bytes) {
+  const auto process_notice = [channel_path, input = std::move(input), io_timeout_ns](Bytes bytes) -> std::string {
     const auto notice = replay::decode_intermediate<replay::IdleHostNotice>(bytes);
     replay::NoticeChannel channel(channel_path);
+    try {
+      if (!notice.file_versions.empty()) channel.compare_copies(input, notice.file_versions, io_timeout_ns);
+    } catch (const replay::InputError& difference) {
+      return difference.what();
+    }
     if (!notice.compressed_books.empty()) channel.write_received_books(notice.compressed_books);
-    if (!notice.file_versions.empty()) channel.compare_copies(read_input(), notice.file_versions, io_timeout_ns);
+    return "";
   };
   return {.take_notice = [get_channel] { return get_channel().take_notice(); },
           .record_verdict = [get_channel](const auto& objection) { get_channel().record_verdict(objection); },

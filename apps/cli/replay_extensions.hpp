@@ -18,9 +18,8 @@ namespace rankscan::cli {
 [[nodiscard]] std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor_path,
                                                                     const replay::ReplayConfig& config);
 
-// For the NoticeChannel at `channel_path`. `read_input` returns this host's trade files, and owns its data.
-[[nodiscard]] agent::NoticeHandlers make_notice_handlers(const std::string& channel_path,
-                                                         std::function<replay::TradeInput()> read_input,
+// For the NoticeChannel at `channel_path`. `input` has this host's trade files.
+[[nodiscard]] agent::NoticeHandlers make_notice_handlers(const std::string& channel_path, replay::TradeInput input,
                                                          Nanoseconds io_timeout_ns);
 
 }  // namespace rankscan::cli

@@ -87,10 +87,10 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
   });
   agent::JobExtensions extensions = make_summary_extensions(options.monitor_path);
   if (!options.notice_path.empty()) {
-    const auto read_input = [path = options.config.trade_input_file] {
-      return replay::decode_trade_input(read_whole_file(path));
-    };
-    extensions.notices = make_notice_handlers(options.notice_path, read_input, options.config.io_timeout_ns);
+    // The agent keeps it in memory, because the disk of that file may fail or block later.
+    const std::string& path = options.config.trade_input_file;
+    replay::TradeInput input = path.empty() ? replay::TradeInput() : replay::decode_trade_input(read_whole_file(path));
+    extensions.notices = make_notice_handlers(options.notice_path, std::move(input), options.config.io_timeout_ns);
   }
   const replay::ReplayConfig& config = options.config;
   extensions.read_max_rank_count = make_rank_limit_reader(options.monitor_path, config);

@@ -220,8 +220,7 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   std::optional<replay::NoticeChannel> channel;
   const std::string notice_path = launch.node_count > 0 ? channel.emplace().get_path() : "";
   if (channel) {
-    extensions.notices = make_notice_handlers(
-        notice_path, [files = resolved.get_input()] { return files; }, get_io_timeout());
+    extensions.notices = make_notice_handlers(notice_path, resolved.get_input(), get_io_timeout());
   }
   file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
                                                work_directory.get_path() / "scratch", notice_path, result_path}));

@@ -49,7 +49,7 @@ struct AgentOptions {
   std::function<std::optional<bool>(bool should_wait)> finish_store;
   job::SharedSetRegistry* set_registry = nullptr;  // Only with --nodes.
 
-  std::function<int()> get_max_rank_count;  // See protocol::HostCapacity. It may be empty.
+  std::function<std::optional<int>()> get_max_rank_count;  // See protocol::HostCapacity. It may be empty.
   std::vector<std::string> launch_command;  // That of each rank. Empty under a foreign launcher, as is the next.
   AdmissionHandler admit_process;
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.

@@ -17,9 +17,9 @@ struct NoticeHandlers {
   std::function<void(const std::optional<std::string>&)> record_verdict;
   // This host informs no idle host, so its ranks need not wait.
   std::function<void()> record_no_receivers;
-  // On an idle host, on a thread of its own and for one notice at a time. It objects by an exception, and must return
-  // even if a disk blocks.
-  std::function<void(Bytes)> process_notice;
+  // On an idle host, on a thread of its own and for one notice at a time. It returns the objection, or an empty string,
+  // even if a disk blocks. An exception is a fault of this host, and no objection.
+  std::function<std::string(Bytes)> process_notice;
 };
 
 }  // namespace rankscan::agent

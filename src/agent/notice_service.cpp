@@ -54,23 +54,23 @@ void NoticeService::follow_membership(Nanoseconds now) {
 }
 
 // The senders' next messages wake the agent for the result.
-void NoticeService::process_notices(const NoticeHandlers& handlers) {
+void NoticeService::process_notices(const NoticeHandlers& handlers) try {
   if (processing_.valid()) {
     if (processing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-    std::string objection;
-    try {
-      processing_.get();
-    } catch (const std::exception& error) {
-      objection = error.what();
-      print_diagnostic("error: " + objection);
-    }
+    std::string objection = processing_.get();
+    if (!objection.empty()) print_diagnostic("error: " + objection);
     receiver_.record_verdict(processed_id_, std::move(objection));
   }
   if (std::optional<protocol::NoticeReceiver::Notice> notice = receiver_.take_notice()) {
     processed_id_ = notice->id;
     processing_ = start_detached_task(
-        [process_notice = handlers.process_notice, bytes = std::move(notice->bytes)] { process_notice(bytes); });
+        [process_notice = handlers.process_notice, bytes = std::move(notice->bytes)] { return process_notice(bytes); });
   }
+} catch (const std::exception& error) {
+  print_diagnostic(
+      std::string("warning: this host has no ranks, and cannot compare its input or store the job's result: ") +
+      error.what());
+  receiver_.record_verdict(processed_id_, "");
 }
 
 }  // namespace rankscan::agent

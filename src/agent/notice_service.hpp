@@ -32,7 +32,7 @@ class NoticeService {
   std::shared_ptr<const protocol::Membership> membership_;
   Nanoseconds poll_time_ = kNever;
   std::uint64_t processed_id_ = 0;  // Of the notice of the next field.
-  std::future<void> processing_;
+  std::future<std::string> processing_;
 };
 
 }  // namespace rankscan::agent

@@ -142,7 +142,11 @@ HostLimits read_host_limits(const job::LaunchOptions& options) {
 
 RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const HostLimits& limits) {
   const int initial_count = get_initial_rank_count(options);
-  int rank_count = initial_count;
+  const rlim_t mapping_limit = std::min(limits.address_space_bytes, limits.file_bytes);
+  const bool keeps_initial_ranks =
+      !options.is_spare && (mapping_limit == RLIM_INFINITY ||
+                            estimate_mapping_bytes(options, limits.core_count, initial_count) <= mapping_limit);
+  int rank_count = keeps_initial_ranks ? initial_count : 0;
   for (int max_count = options.rank_count; rank_count < max_count;) {
     const int middle = std::midpoint(max_count, rank_count);
     if (describe_excess(options, limits, middle).empty()) {
@@ -151,7 +155,9 @@ RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const Host
       max_count = middle - 1;
     }
   }
-  const int takeover_count = count_ranks_after_takeover(options.get_host_count(), options.rank_count, initial_count);
+  const int takeover_count =
+      options.is_spare ? initial_count
+                       : count_ranks_after_takeover(options.get_host_count(), options.rank_count, initial_count);
   return {rank_count, rank_count < takeover_count ? describe_excess(options, limits, takeover_count) : ""};
 }
 

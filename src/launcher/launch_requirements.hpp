@@ -35,7 +35,8 @@ struct RankCapacity {
   std::string requirement{};  // What a takeover of one host needs beyond the limits. It is empty if they suffice.
 };
 
-// The most ranks that a host can run. It is at least the host's initial count, and at most that of the job.
+// The most ranks that a host can run, from 0 to the job's count. The needs are estimates, so a host with a node rank
+// can always get its initial ranks back, unless it cannot map their shared memory.
 [[nodiscard]] RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const HostLimits& limits);
 
 }  // namespace rankscan::launcher

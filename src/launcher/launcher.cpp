@@ -99,7 +99,7 @@ class Launcher {
   [[nodiscard]] bool is_result_final(std::size_t index) const;
   void record_lost_output(std::size_t index, const std::string& agent_exit_message);
   void on_agent_exit(std::size_t index, ProcessExit exit);
-  [[nodiscard]] int get_max_rank_count() const;  // As in protocol::HostCapacity.
+  [[nodiscard]] std::optional<int> get_max_rank_count() const;  // As in protocol::HostCapacity.
   void on_signal(int signal);
   void signal_agents(int signal) const;
 
@@ -142,10 +142,10 @@ Launcher::Launcher(job::LaunchOptions options, agent::RankCommand command, agent
                          fmt::format("{} ranks", options_.rank_count));
   rlim_t& rank_descriptor_limit = command_.descriptor_limit.rlim_cur;
   rank_descriptor_limit = std::max<rlim_t>(rank_descriptor_limit, extensions_.rank_descriptor_count);
-  if (!capacity_.requirement.empty() && !options_.is_spare &&
-      job::apply_relocation_defaults(options_).takeover_after_ns != kNever) {
-    print_diagnostic(fmt::format("warning: this host runs at most {} ranks, so a lost host may need a spare: {}",
-                                 capacity_.rank_count, capacity_.requirement));
+  if (!capacity_.requirement.empty() &&
+      (options_.is_spare || job::apply_relocation_defaults(options_).takeover_after_ns != kNever)) {
+    print_diagnostic(fmt::format("warning: this host runs at most {} ranks, so a lost host may need {} spare: {}",
+                                 capacity_.rank_count, options_.is_spare ? "another" : "a", capacity_.requirement));
   }
   // The lock comes first: once a killed predecessor has released it, its agent no longer uses the port.
   if (options_.node_count > 0) {
@@ -296,10 +296,10 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
   supervisor.run();
 }
 
-int Launcher::get_max_rank_count() const {
+std::optional<int> Launcher::get_max_rank_count() const {
   const std::uint64_t program_count = extensions_.read_max_rank_count ? extensions_.read_max_rank_count() : UINT64_MAX;
-  const auto count = static_cast<int>(std::clamp<std::uint64_t>(program_count, 1, capacity_.rank_count));
-  return count < options_.rank_count ? count : 0;
+  const auto count = static_cast<int>(std::min<std::uint64_t>(program_count, capacity_.rank_count));
+  return count < options_.rank_count ? std::optional(count) : std::nullopt;
 }
 
 void Launcher::on_signal(int signal) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/duration.hpp"
+#include "replay/input/input_error.hpp"
 #include "system/clock.hpp"
 #include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
@@ -120,13 +121,17 @@ std::vector<std::byte> encode_file_versions(const InputPlan& plan, const TradeIn
 void compare_local_copies(const TradeInput& input, Bytes file_versions, Nanoseconds io_timeout_ns) {
   const auto progress_time = std::make_shared<std::atomic<Nanoseconds>>(get_monotonic_time());
   const ReadObserver record_progress = [progress_time] { *progress_time = get_monotonic_time(); };
-  const auto compare_copy = [input, record_progress,
+  const auto differing_index = std::make_shared<std::atomic<std::size_t>>(SIZE_MAX);
+  const auto compare_copy = [input, record_progress, differing_index,
                              versions =
                                  decode_intermediate<std::vector<FileVersion>>(file_versions)](std::size_t index) {
     const InputFile file = make_input_file(input, index);
     if (versions.at(index).ranges.empty()) return;
     try {
       CopyVerifier().verify_copy(file.path, file.get_data_path(), versions[index], true, record_progress);
+    } catch (const InputError&) {
+      *differing_index = index;
+      throw;
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::no_such_file_or_directory) warn_of_unreadable_copy(file, error.what());
     }
@@ -136,6 +141,7 @@ void compare_local_copies(const TradeInput& input, Bytes file_versions, Nanoseco
       start_detached_task([compare_copy, count = input.paths.size()] { visit_in_parallel(count, compare_copy); });
   while (task.wait_for(kProgressCheckInterval) != std::future_status::ready) {
     if (get_monotonic_time() < add_duration(progress_time->load(), io_timeout_ns)) continue;
+    if (*differing_index != SIZE_MAX) throw_changed_file(input.paths[*differing_index]);
     return print_diagnostic(
         fmt::format("warning: a read of this host's trade files has blocked for {} (--io-timeout), so not all of "
                     "them are compared with the other hosts' copies",

@@ -34,8 +34,8 @@ class NoticeChannel {
 
   // For one rank of a host at a time. It replaces the earlier notice, and returns the argument of wait_for_verdict.
   std::uint64_t publish_notice(const IdleHostNotice& notice);
-  // Returns once each idle host that this host informs has accepted the notice or is silent, or the notice has been
-  // replaced. Throws InputError with an objection.
+  // Returns once each idle host that this host informs has accepted the notice or is not awaited, or the notice has
+  // been replaced. Throws InputError with an objection.
   void wait_for_verdict(std::uint64_t notice_id) const;
 
   // Whether any process of this host has compared its trade files with the versions that the job has converted.

@@ -18,7 +18,8 @@ struct FormationOptions {
   int estimated_host_count = 1;  // Scales the timers if host_count is 0.
   Peer self;
   HostCapacity capacity;
-  std::function<int()> get_max_rank_count;  // If it is set, it replaces that of `capacity` in each response.
+  std::function<std::optional<int>()>
+      get_max_rank_count;  // If it is set, it replaces that of `capacity` in each response.
   // What this host's command line makes of a running job's settings, so that a spare is checked before it has ranks.
   std::function<JobSettings(const JobSettings&)> apply_local_settings = std::identity();
   bool is_rendezvous_host = false;            // It forms the job's first membership, unless it is missing.

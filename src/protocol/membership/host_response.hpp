@@ -59,8 +59,8 @@ struct HostState {
 };
 
 struct HostCapacity {
-  int requested_rank_count = 0;  // --local-ranks, or 0. It is constant for an agent.
-  int max_rank_count = 0;        // That the host's limits allow, or 0 if they allow all ranks of the job.
+  int requested_rank_count = 0;         // --local-ranks, or 0. It is constant for an agent.
+  std::optional<int> max_rank_count{};  // That the host's limits allow, unless they allow all ranks of the job.
 
   bool operator==(const HostCapacity&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.requested_rank_count, self.max_rank_count); }

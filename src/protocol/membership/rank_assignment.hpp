@@ -19,7 +19,7 @@ void set_placement(Membership& membership, const std::vector<int>& rank_hosts);
 // Gives each of `endpoints` the lane count of the `previous` endpoint with the same ranks, so that plans stay the same.
 void inherit_lanes(const std::vector<plan::EndpointLayout>& previous, std::vector<plan::EndpointLayout>& endpoints);
 
-// By host identifier: HostCapacity::max_rank_count, where that is not 0. No function below gives a host further ranks
+// By host identifier: HostCapacity::max_rank_count, where that is set. No function below gives a host further ranks
 // beyond it. Each returns nullopt if the other hosts cannot take the excess.
 using RankLimits = std::map<int, int>;
 

@@ -48,7 +48,7 @@ RankLimits PollResult::list_rank_limits() const {
   RankLimits limits;
   for (const ResponseList* responses : {&hosts, &spares}) {
     for (const HostResponse* response : *responses) {
-      if (const int count = response->capacity.max_rank_count; count > 0) limits[response->peer.host_id] = count;
+      if (const std::optional<int> count = response->capacity.max_rank_count) limits[response->peer.host_id] = *count;
     }
   }
   return limits;
@@ -83,7 +83,8 @@ ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll
   ResponseList spares = poll_result.spares;
   std::erase_if(spares, [&](const HostResponse* spare) {
     const HostPenalty penalty = state.get_penalty(spare->peer.host_id);
-    return spare->state.is_leaving() || (penalty.quarantine_ns > 0 && !(is_required && penalty.is_recallable()));
+    return spare->state.is_leaving() || spare->capacity.max_rank_count == 0 ||
+           (penalty.quarantine_ns > 0 && !(is_required && penalty.is_recallable()));
   });
   return spares;
 }

@@ -8,20 +8,25 @@
 namespace rankscan::protocol {
 namespace {
 
-// One chunk is in flight to each receiver.
-constexpr std::uint64_t kChunkBytes = 32 << 10;
+// One chunk is in flight to each receiver. The fragments of equal retries add up, which overcomes random losses. But a
+// short queue on the path drops the same ones each time, so the chunks shrink after many messages without progress.
+constexpr std::uint64_t kMaxChunkBytes = 32 << 10;
+constexpr std::uint64_t kMinChunkBytes = 512;
+constexpr std::uint64_t kChunkDivisor = 4;
+constexpr std::uint64_t kMessagesPerChunkSize = 32;
+constexpr std::uint64_t kBytesPerRetransmission = 1024;  // So much progress makes up for one.
 
 }  // namespace
 
 void NoticeSender::set_receivers(Nanoseconds now, const std::vector<Peer>& peers) {
   std::erase_if(receivers_, [&](const auto& entry) { return std::ranges::count(peers, entry.second.peer) == 0; });
   for (const Peer& peer : peers) {
-    const auto [entry, is_new] = receivers_.try_emplace(peer.incarnation, Receiver{peer, timer_});
+    const auto [entry, is_new] = receivers_.try_emplace(peer.incarnation, Receiver{peer, timer_, kMaxChunkBytes});
     if (is_new && notice_id_) entry->second.timer.restart(now);
   }
 }
 
-// A silent receiver stays so, and delays no further notice.
+// A receiver that is not awaited stays so, and delays no further notice.
 void NoticeSender::set_notice(Nanoseconds now, std::vector<std::byte> bytes) {
   notice_id_ = XXH3_64bits(bytes.data(), bytes.size());
   bytes_ = std::move(bytes);
@@ -37,26 +42,64 @@ void NoticeSender::on_reply(Nanoseconds now, const NoticeMessage& message) {
   Receiver& receiver = entry->second;
   const auto& reply = std::get<NoticeReply>(message.body);
   receiver.unanswered_count = 0;
+  if (!reply.objection && receiver.reply && reply.received_bytes <= receiver.reply->received_bytes) return;
+  record_progress(receiver, reply.received_bytes);
+  receiver.reply = reply;
   if (reply.objection) {
-    receiver.reply = reply;
+    undecided_incarnations_.erase(receiver.peer.address.ip);
     receiver.timer.stop();
-  } else if (!receiver.reply || reply.received_bytes > receiver.reply->received_bytes) {
-    receiver.reply = reply;
+  } else {
+    undecided_incarnations_[receiver.peer.address.ip].insert(receiver.peer.incarnation);
     receiver.timer.restart(now);
   }
+}
+
+void NoticeSender::record_progress(Receiver& receiver, std::uint64_t received_bytes) const {
+  const std::uint64_t new_bytes = receiver.reply ? received_bytes - receiver.reply->received_bytes : 0;
+  receiver.retransmission_count -= std::min(receiver.retransmission_count, new_bytes / kBytesPerRetransmission);
+  if (received_bytes == bytes_.size()) receiver.retransmission_count = 0;
+  receiver.attempt_count = 0;
+}
+
+NoticeChunk NoticeSender::make_next_chunk(Receiver& receiver) const {
+  NoticeChunk chunk{bytes_.size()};
+  if (!receiver.reply || receiver.reply->received_bytes >= bytes_.size() ||
+      receiver.unanswered_count > kMaxUnansweredCount)
+    return chunk;
+  if (receiver.attempt_count > 0) {
+    receiver.retransmission_count = std::min(receiver.retransmission_count, kMaxRetransmissionCount) + 1;
+  }
+  if (++receiver.attempt_count % kMessagesPerChunkSize == 0) {
+    receiver.chunk_bytes = std::max(kMinChunkBytes, receiver.chunk_bytes / kChunkDivisor);
+  }
+  // A link that loses most chunks must not make the receiver seem silent, so every second retry has no bytes.
+  if (receiver.unanswered_count % 2 != 0) return chunk;
+  chunk.offset = receiver.reply->received_bytes;
+  const Bytes bytes = Bytes(bytes_).subspan(chunk.offset, std::min(receiver.chunk_bytes, bytes_.size() - chunk.offset));
+  chunk.bytes.assign(bytes.begin(), bytes.end());
+  return chunk;
+}
+
+bool NoticeSender::is_in_crash_loop(const Peer& peer) const {
+  const auto has_ended = [this](std::uint64_t incarnation) {
+    const auto entry = receivers_.find(incarnation);
+    return entry == receivers_.end() || entry->second.unanswered_count > kMaxUnansweredCount;
+  };
+  const auto undecided = undecided_incarnations_.find(peer.address.ip);
+  return undecided != undecided_incarnations_.end() &&
+         std::ranges::count_if(undecided->second, has_ended) >= kMaxUndecidedAgentCount;
+}
+
+bool NoticeSender::is_awaited(const Receiver& receiver) const {
+  return receiver.unanswered_count <= kMaxUnansweredCount && receiver.retransmission_count <= kMaxRetransmissionCount &&
+         !is_in_crash_loop(receiver.peer);
 }
 
 std::vector<std::pair<Address, NoticeMessage>> NoticeSender::on_tick(Nanoseconds now) {
   std::vector<std::pair<Address, NoticeMessage>> messages;
   for (auto& [incarnation, receiver] : receivers_) {
     if (!receiver.timer.consume_expiry(now)) continue;
-    NoticeChunk chunk{bytes_.size()};
-    // A link that loses most chunks must not make the receiver seem silent, so every second retry is short.
-    if (receiver.reply && receiver.unanswered_count % 2 == 0 && receiver.unanswered_count <= kMaxUnansweredCount) {
-      chunk.offset = std::min(receiver.reply->received_bytes, chunk.byte_count);
-      const Bytes bytes = Bytes(bytes_).subspan(chunk.offset, std::min(kChunkBytes, chunk.byte_count - chunk.offset));
-      chunk.bytes.assign(bytes.begin(), bytes.end());
-    }
+    NoticeChunk chunk = make_next_chunk(receiver);
     receiver.unanswered_count = std::min(receiver.unanswered_count, kMaxUnansweredCount) + 1;
     messages.emplace_back(receiver.peer.address, NoticeMessage{incarnation, notice_id_.value(), std::move(chunk)});
   }
@@ -70,7 +113,7 @@ std::optional<std::string> NoticeSender::get_verdict() const {
     if (objection && !objection->empty()) {
       return fmt::format("host {}, which has no ranks: {}", receiver.peer.host_id, *objection);
     }
-    if (!objection && receiver.unanswered_count <= kMaxUnansweredCount) verdict.reset();
+    if (!objection && is_awaited(receiver)) verdict.reset();
   }
   return verdict;
 }

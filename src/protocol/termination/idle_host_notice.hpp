@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -42,6 +43,11 @@ class NoticeSender {
   // A receiver counts as silent after so many consecutive messages without a reply, which take about 3 s. A pause of
   // the sender therefore does not count.
   static constexpr int kMaxUnansweredCount = 18;
+  // A receiver that answers is not awaited either, once its link has needed so many more retransmissions than its
+  // progress makes up for. Without progress they take about 25 s.
+  static constexpr std::uint64_t kMaxRetransmissionCount = 128;
+  // Nor is one on a machine where so many agents have answered, and then ended without a verdict.
+  static constexpr int kMaxUndecidedAgentCount = 3;
 
   // `timer` spaces the messages to one receiver.
   explicit NoticeSender(BackoffTimer timer) : timer_(timer) {}
@@ -52,7 +58,8 @@ class NoticeSender {
   [[nodiscard]] std::vector<std::pair<Address, NoticeMessage>> on_tick(Nanoseconds now);
 
   [[nodiscard]] bool has_receivers() const { return !receivers_.empty(); }
-  // Any receiver's objection. Otherwise it is empty if each has accepted the notice or is silent, and else absent.
+  // Any receiver's objection. Otherwise it is empty if each has accepted the notice or is not awaited, and else
+  // absent.
   [[nodiscard]] std::optional<std::string> get_verdict() const;
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
@@ -60,14 +67,24 @@ class NoticeSender {
   struct Receiver {
     Peer peer;
     BackoffTimer timer;
+    std::uint64_t chunk_bytes = 0;
     std::optional<NoticeReply> reply{};  // The latest for this notice.
     int unanswered_count = 0;
+    std::uint64_t attempt_count = 0;         // Of messages since its last progress.
+    std::uint64_t retransmission_count = 0;  // Progress lowers it.
   };
+
+  void record_progress(Receiver& receiver, std::uint64_t received_bytes) const;
+  [[nodiscard]] NoticeChunk make_next_chunk(Receiver& receiver) const;
+  [[nodiscard]] bool is_in_crash_loop(const Peer& peer) const;
+  [[nodiscard]] bool is_awaited(const Receiver& receiver) const;
 
   BackoffTimer timer_;
   std::optional<std::uint64_t> notice_id_;
   std::vector<std::byte> bytes_;
   std::map<std::uint64_t, Receiver> receivers_;  // By incarnation.
+  // By IP address, since the last verdict from there. A spare that starts again has another host identifier.
+  std::map<decltype(Address::ip), std::set<std::uint64_t>> undecided_incarnations_;
 };
 
 // On an idle host. Its senders may have different notices for a while.

@@ -86,6 +86,21 @@ TEST_F(HostCapacity, ATakeoverOfTwoHostsRespectsTheMemoryOfEachHost) {
   EXPECT_EQ(wait_for_host(0).exit_status, 0);
 }
 
+TEST_F(HostCapacity, ASpareThatCannotMapTheMemoryOfARankGetsNone) {
+  const std::string words = std::string(kSmallJob) + " --closing closing.csv";
+  block_closing_file(get_path(2));
+  start_job({0, 1, 2}, words);
+  wrappers_[3] = {"prlimit", "--as=4096000000"};
+  start_command(3, words + make_job_options(3, std::nullopt));
+  ASSERT_TRUE(wait_for_message(3, "waits as a spare"));
+  EXPECT_TRUE(has_message(3, "this host runs at most 0 ranks"));
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  kill_host(2);
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("from lost host 2 to hosts 0-1"));
+}
+
 TEST_F(HostCapacity, TheJobWaitsForASpareIfNoSurvivorHasRoom) {
   const std::string words = "replay -n 150 --generate 1500 --steps 1 --closing closing.csv";
   wrappers_[0] = wrappers_[1] = {"prlimit", "--nofile=82"};

@@ -1,6 +1,7 @@
 // What a replay does for a host that never has ranks.
 #include <csignal>
 
+#include "harness/process_tree.hpp"
 #include "replay/host_directories.hpp"
 
 namespace rankscan::test {
@@ -8,7 +9,30 @@ namespace {
 
 using testing::HasSubstr;
 
-using IdleHost = HostDirectories;
+constexpr const char* kTrades = "symbol,side,quantity,price\nA,buy,1,5\n";
+constexpr const char* kOtherTrades = "symbol,side,quantity,price\nA,buy,1,6\n";
+
+class IdleHost : public HostDirectories {
+ protected:
+  // Host 0 cannot read trades.csv until the fault's marker is removed. Host 1 is the spare.
+  void start_blocked_job(const std::string& options = "") {
+    set_fault({0}, {"block", "open", "trades.csv", "replay-worker"});
+    const std::string words = "replay -n 1 --closing closing.csv --trades trades.csv " + options;
+    start_job({0}, words);
+    ASSERT_TRUE(wait_for_fault());
+    start_command(1, words + spare_options_ + make_job_options(1, std::nullopt));
+    ASSERT_TRUE(wait_for_message(1, "waits as a spare"));
+  }
+
+  void expect_objection(int host) {
+    const ProcessResult result = wait_for_host(host);
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("trades.csv has changed while it was read, or its copies"));
+    EXPECT_FALSE(exists(get_path(host, "closing.csv")));
+  }
+
+  std::string spare_options_;
+};
 
 TEST_F(IdleHost, ASpareWithoutTheTradeFileGetsLongBooksFromTheJob) {
   std::string trades = "symbol,side,quantity,price\n";
@@ -31,21 +55,57 @@ TEST_F(IdleHost, ASpareWithoutTheTradeFileGetsLongBooksFromTheJob) {
 
 TEST_F(IdleHost, ItsDifferingCopyFailsTheJobBeforeTheBooksAreWritten) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
-  write_file({0}, "trades.csv", "symbol,side,quantity,price\nA,buy,1,5\n");
-  write_file({1}, "trades.csv", "symbol,side,quantity,price\nA,buy,1,6\n");
-  set_fault({0}, {"block", "open", "trades.csv", "replay-worker"});
-  const std::string words = "replay -n 1 --trades trades.csv --closing closing.csv";
-  start_job({0}, words);
-  ASSERT_TRUE(wait_for_fault());
-  start_command(1, words + make_job_options(1, std::nullopt));
-  ASSERT_TRUE(wait_for_message(1, "waits as a spare"));
+  write_file({0}, "trades.csv", kTrades);
+  write_file({1}, "trades.csv", kOtherTrades);
+  ASSERT_NO_FATAL_FAILURE(start_blocked_job());
   remove(get_marker_path());
-  for (const int host : {0, 1}) {
-    const ProcessResult result = wait_for_host(host);
-    EXPECT_EQ(result.exit_status, 1) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("trades.csv has changed while it was read, or its copies"));
-    EXPECT_FALSE(exists(get_path(host, "closing.csv")));
+  for (const int host : {0, 1}) expect_objection(host);
+}
+
+TEST_F(IdleHost, ItsBlockedCopyDoesNotHideADifferingOne) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0}, "trades.csv", kTrades);
+  write_file({1}, "trades.csv", kOtherTrades);
+  write_file({0, 1}, "late.csv", "symbol,side,quantity,price\nB,buy,1,5\n");
+  wrappers_[1] = PathFault{"block", "pread", "late.csv"}.make_wrapper(get_path(1, "fault"));
+  spare_options_ = " --io-timeout 2s";
+  ASSERT_NO_FATAL_FAILURE(start_blocked_job("late.csv"));
+  remove(get_marker_path());
+  expect_objection(0);
+  EXPECT_TRUE(remove(get_path(1, "fault")));
+}
+
+TEST_F(IdleHost, ItComparesItsCopyAfterItHasLostItsTemporaryFiles) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0}, "trades.csv", kTrades);
+  write_file({1}, "trades.csv", kOtherTrades);
+  const std::string temporary_directory = get_path(2);
+  wrappers_[1] = {"env", "TMPDIR=" + temporary_directory};
+  ASSERT_NO_FATAL_FAILURE(start_blocked_job());
+  int file_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", launchers_[1]->get_pid()))) {
+    if (!entry.is_regular_file() || !read_symlink(entry).native().starts_with(temporary_directory)) continue;
+    resize_file(entry, 0);
+    ++file_count;
   }
+  ASSERT_GT(file_count, 0);
+  remove(get_marker_path());
+  expect_objection(0);
+}
+
+TEST_F(IdleHost, AnErrorOfItsAgentDoesNotFailTheJob) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: a sanitizer needs descriptors of its own";
+#endif
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0, 1}, "trades.csv", kTrades);
+  ASSERT_NO_FATAL_FAILURE(start_blocked_job());
+  const std::string agent = std::to_string(list_children(launchers_[1]->get_pid()).at(0));
+  ASSERT_EQ(Subprocess({"prlimit", "--pid", agent, "--nofile=3:"}).wait().exit_status, 0);
+  remove(get_marker_path());
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(wait_for_message(1, "warning: this host has no ranks, and cannot compare its input"));
 }
 
 }  // namespace

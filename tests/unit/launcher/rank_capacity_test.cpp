@@ -23,7 +23,8 @@ TEST(RankCapacity, TheNamedAmountOfEachLimitAllowsATakeover) {
     HostLimits limits{.core_count = 2};
     limits.*limit = 1;
     const RankCapacity capacity = compute_rank_capacity(make_options(), limits);
-    EXPECT_EQ(capacity.rank_count, 64);
+    const bool can_map_memory = limit == &HostLimits::descriptor_count || limit == &HostLimits::thread_count;
+    EXPECT_EQ(capacity.rank_count, can_map_memory ? 64 : 0);
     ASSERT_THAT(capacity.requirement, AllOf(testing::StartsWith("80 ranks need "), HasSubstr(option)));
     limits.*limit = std::stoull(capacity.requirement.substr(std::strlen("80 ranks need ")));
     EXPECT_EQ(compute_rank_capacity(make_options(), limits).rank_count, 80) << option;
@@ -31,6 +32,16 @@ TEST(RankCapacity, TheNamedAmountOfEachLimitAllowsATakeover) {
     --(limits.*limit);
     EXPECT_LT(compute_rank_capacity(make_options(), limits).rank_count, 80) << option;
   }
+}
+
+TEST(RankCapacity, ASpareTakesOnlyTheRanksThatItsLimitsAllow) {
+  job::LaunchOptions options = make_options();
+  options.is_spare = true;
+  EXPECT_EQ(compute_rank_capacity(options, {.thread_count = 1}).rank_count, 0);
+  const RankCapacity capacity = compute_rank_capacity(options, {.thread_count = 66});
+  EXPECT_EQ(capacity.rank_count, 10);
+  EXPECT_THAT(capacity.requirement, testing::StartsWith("64 ranks need 228 further threads"));
+  EXPECT_EQ(compute_rank_capacity(options, {.thread_count = 228}).requirement, "");
 }
 
 }  // namespace

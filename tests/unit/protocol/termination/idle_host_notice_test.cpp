@@ -28,7 +28,7 @@ class IdleHostNotice : public testing::Test {
     for (int round = 0; round < round_count; ++round, now += kIntervalNs) {
       for (NoticeSender& sender : senders) {
         for (auto [address, message] : sender.on_tick(now)) {
-          if (is_lost()) continue;
+          if (is_lost() || std::get<NoticeChunk>(message.body).bytes.size() > max_chunk_bytes) continue;
           message.body = receiver.on_chunk(message.notice_id, std::get<NoticeChunk>(message.body));
           if (!is_lost()) sender.on_reply(now, message);
         }
@@ -40,6 +40,7 @@ class IdleHostNotice : public testing::Test {
   Nanoseconds now = 0;
   std::vector<NoticeSender> senders{2, NoticeSender({kIntervalNs, kIntervalNs})};
   NoticeReceiver receiver;
+  std::size_t max_chunk_bytes = SIZE_MAX;  // The link drops longer chunks.
 
  private:
   std::minstd_rand random_;
@@ -84,6 +85,55 @@ TEST_F(IdleHostNotice, ASilentHostIsAwaitedOnceAndAgainAfterItsReturn) {
   EXPECT_EQ(sender.get_verdict(), "");
   run_rounds(1, 0);
   EXPECT_EQ(sender.get_verdict(), std::nullopt);
+}
+
+TEST_F(IdleHostNotice, ArrivesOverALinkThatDropsLongChunks) {
+  max_chunk_bytes = 5000;
+  senders[0].set_notice(now, make_bytes(1'000'003));
+  for (int round = 0; round < 2000; ++round) {
+    run_rounds(1, 0);
+    ASSERT_EQ(senders[0].get_verdict(), std::nullopt) << round;
+  }
+  EXPECT_TRUE(receiver.take_notice().value().bytes == make_bytes(1'000'003));
+}
+
+// The receiver's socket adds up the fragments of equal messages.
+TEST_F(IdleHostNotice, AChunkKeepsItsLengthForManyAttempts) {
+  max_chunk_bytes = 30'000;
+  senders[0].set_notice(now, make_bytes(32'000));
+  run_rounds(30, 0);
+  max_chunk_bytes = SIZE_MAX;
+  run_rounds(2, 0);
+  EXPECT_TRUE(receiver.take_notice());
+}
+
+TEST_F(IdleHostNotice, AHostThatAnswersWithoutProgressIsNotAwaitedUntilItHasTheNotice) {
+  max_chunk_bytes = 0;
+  senders[0].set_notice(now, make_bytes(100'000));
+  run_rounds(NoticeSender::kMaxRetransmissionCount, 0);
+  EXPECT_EQ(senders[0].get_verdict(), std::nullopt);
+  run_rounds(3, 0);
+  EXPECT_EQ(senders[0].get_verdict(), "");
+  max_chunk_bytes = SIZE_MAX;
+  run_rounds(300, 0);
+  EXPECT_TRUE(receiver.take_notice());
+  EXPECT_EQ(senders[0].get_verdict(), std::nullopt);
+}
+
+TEST_F(IdleHostNotice, AHostInACrashLoopIsNotAwaitedButCanObject) {
+  NoticeSender& sender = senders[0];
+  sender.set_notice(now, make_bytes(10));
+  for (int count = 1; count <= NoticeSender::kMaxUndecidedAgentCount; ++count) {
+    run_rounds(2, 0);
+    EXPECT_EQ(sender.get_verdict(), std::nullopt);
+    receiver = {};
+    sender.set_receivers(now, {{kReceiver.host_id + count, kReceiver.incarnation + count}});
+  }
+  run_rounds(2, 0);
+  EXPECT_EQ(sender.get_verdict(), "");
+  receiver.record_verdict(receiver.take_notice().value().id, "it differs");
+  run_rounds(1, 0);
+  EXPECT_EQ(sender.get_verdict(), "host 10, which has no ranks: it differs");
 }
 
 TEST_F(IdleHostNotice, AFurtherHostRevokesTheVerdict) {
