@@ -110,7 +110,10 @@ class DrainCheck {
       publish_state(ReleaseState::kPending);
       restore_copies(context, sets_, 1, kNever);
       const bool is_needed = locate_only_copies(context);
-      if (is_needed) print_diagnostic("warning: the job stops, because only draining hosts have some partitions");
+      if (is_needed)
+        print_diagnostic(
+            "warning: only draining hosts have some partitions, so the job stops unless a host without ranks has them "
+            "too");
       return encode_fields(!is_needed);
     };
     return decode_message<bool>(network_->run_function(rounds_, hand_over, {}));

@@ -31,6 +31,22 @@ bool ReleaseTracker::update_subgroup_need(const HostCondition& condition, std::u
   return false;
 }
 
+// The ranks that refuse a release do not see the copies of the hosts that have lost their ranks, so those should get
+// some first. Returns false if there are none, or a later membership still has the same hosts.
+bool ReleaseTracker::request_former_hosts(const Formation& formation, HostCondition& condition) {
+  const auto& membership = formation.get_membership();
+  if (!membership || membership->settings.get_takeover_delay(condition.relocation) == kNever) return false;
+  MoveRequest request;
+  request.is_required = true;
+  for (const IdleHost& host : membership->idle_hosts) {
+    if (host.is_voter) request.idle_host_ids.push_back(host.peer.host_id);
+  }
+  const auto refusal = refusal_versions_.try_emplace(membership->compute_host_set_id(), formation.get_version()).first;
+  if (request.idle_host_ids.empty() || refusal->second != formation.get_version()) return false;
+  condition.speed.move_request = std::move(request);
+  return true;
+}
+
 RegistrySummary ReleaseTracker::summarize_sets(const Formation& formation) {
   if (set_registry_ == nullptr || !formation.get_membership()) return {};
   if (std::exchange(registry_version_, formation.get_version()) != formation.get_version()) {
@@ -80,7 +96,8 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
   should_repeat_request_ |= is_awaited_ && !condition.is_epoch_running && condition.is_in_loop;
   if (state != ReleaseState::kUnknown) was_needed_ = state != ReleaseState::kGranted;
   const bool is_needed = was_needed_ || subgroup_state_ == ReleaseState::kPending;
-  if (state == ReleaseState::kRefused || (is_needed && has_timed_out)) {
+  if ((state == ReleaseState::kRefused && !request_former_hosts(formation, condition)) ||
+      (is_needed && has_timed_out)) {
     is_refused_ |= !std::exchange(condition.is_stop_requested, true);
   } else if (has_timed_out && is_awaited_ && (directive.is_release_pending || is_unreleased_)) {
     state = ReleaseState::kWaived;

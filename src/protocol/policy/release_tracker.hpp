@@ -2,6 +2,8 @@
 // derives whether the job may still need this host's disk. A state machine without I/O or clocks.
 #pragma once
 
+#include <map>
+
 #include "context/set_registry.hpp"
 #include "protocol/membership/hosted_communicator.hpp"
 
@@ -44,12 +46,15 @@ class ReleaseTracker {
   };
 
   bool update_subgroup_need(const HostCondition& condition, std::uint64_t epoch_id);
+  bool request_former_hosts(const Formation& formation, HostCondition& condition);
   RegistrySummary summarize_sets(const Formation& formation);
 
   SetRegistry* set_registry_;
   MembershipVersion registry_version_;                    // Of the membership that `set_registry_` refers to.
   ReleaseState subgroup_state_ = ReleaseState::kGranted;  // Of the running stages. kPending overrides kUnknown.
   SubgroupNeed subgroup_need_ = SubgroupNeed::kNone;
+  // By host set: the membership of the ranks' first refusal.
+  std::map<std::uint64_t, MembershipVersion> refusal_versions_;
   std::optional<std::uint64_t> need_epoch_id_;  // Of the job, while there is such a need.
   bool has_had_ranks_ = false;                  // During the drain.
   bool is_awaited_ = false;                     // A coordinator has waited for this host's release.

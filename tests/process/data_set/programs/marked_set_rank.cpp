@@ -4,6 +4,7 @@
 // Its settings are the environment variables SET_NAME:
 // - COPIES: The set's copy count.
 // - SUBGROUP: A subgroup of all ranks writes the set.
+// - FIRST_WRITER: That subgroup has only the ranks from this one on.
 // - WORK: "stage" runs a stage in each iteration, and "subgroup" runs one on a subgroup until the gate opens. Plain
 //   calls follow it until the file "end" exists.
 //   "leaders" runs a chain of temporary sets in run_on_leaders until the gate opens.
@@ -162,8 +163,10 @@ void run_attempt(Communicator& job, std::int64_t& iteration) {
     return;
   }
   if (iteration == 0) {
-    std::optional<Communicator> subgroup = get_text("SUBGROUP").empty() ? std::nullopt : job.split(0, job.rank());
-    write_set(subgroup ? *subgroup : job);
+    const bool is_writer = job.rank() >= std::stoi("0" + get_text("FIRST_WRITER"));
+    std::optional<Communicator> subgroup =
+        get_text("SUBGROUP").empty() ? std::nullopt : job.split(is_writer ? 0 : 1, job.rank());
+    if (is_writer) write_set(subgroup ? *subgroup : job);
     job.barrier().throw_if_failed();
     iteration = 1;
   }
