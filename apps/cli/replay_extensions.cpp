@@ -56,6 +56,7 @@ agent::NoticeHandlers make_notice_handlers(const std::string& channel_path, repl
     return "";
   };
   return {.take_notice = [get_channel] { return get_channel().take_notice(); },
+          .is_verdict_awaited = [get_channel] { return get_channel().is_verdict_awaited(); },
           .record_verdict = [get_channel](const auto& objection) { get_channel().record_verdict(objection); },
           .record_no_receivers = [get_channel] { get_channel().record_no_receivers(); },
           .process_notice = process_notice};

@@ -35,5 +35,5 @@ The launcher of `rankscan run` does not know its program.
 
 ## What it costs
 - A replay with `--nodes` has two more all-reduces. With an idle host, each informing agent polls every 20 ms.
-- The job waits for a spare that is still hashing, and once for about 3 s for a listed host that is silent.
+- The job waits for a spare that is still hashing ([within bounds](../bugs/membership/idle-hosts-failed-or-hung-the-job.md)), and once for about 3 s for a listed host that is silent.
 - A host that joins between the last wait and the outcome has not answered the job, and is not compared.

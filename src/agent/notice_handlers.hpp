@@ -13,6 +13,8 @@ namespace rankscan::agent {
 struct NoticeHandlers {
   // Returns the latest notice of this host's ranks, unless it has returned that one last.
   std::function<std::optional<std::vector<std::byte>>()> take_notice;
+  // True once the ranks have begun to wait for a verdict.
+  std::function<bool()> is_verdict_awaited;
   // With NoticeSender::get_verdict() for that notice. A further idle host makes the verdict absent again.
   std::function<void(const std::optional<std::string>&)> record_verdict;
   // This host informs no idle host, so its ranks need not wait.

@@ -31,6 +31,7 @@ struct NoticeChannel::State {
   std::array<char, 64> books_path;
   std::atomic<std::uint64_t> notice_id;  // It is written after the notice.
   std::atomic<std::uint64_t> accepted_id;
+  std::atomic<bool> is_verdict_awaited;
   std::atomic<bool> has_compared_copies;
   std::atomic<bool> has_objection;  // It is written after the text, and is final.
   std::array<char, 8192> objection;
@@ -59,8 +60,9 @@ std::uint64_t NoticeChannel::publish_notice(const IdleHostNotice& notice) {
   return state.notice_id = id;
 }
 
-void NoticeChannel::wait_for_verdict(std::uint64_t notice_id) const {
-  const State& state = get_state();
+void NoticeChannel::wait_for_verdict(std::uint64_t notice_id) {
+  State& state = get_state();
+  state.is_verdict_awaited = true;
   while (true) {
     if (state.has_objection) throw InputError(state.objection.data());
     const std::uint64_t accepted_id = state.accepted_id;
@@ -87,6 +89,8 @@ std::optional<std::vector<std::byte>> NoticeChannel::take_notice() {
   taken_id_ = id;
   return bytes;
 }
+
+bool NoticeChannel::is_verdict_awaited() const { return get_state().is_verdict_awaited; }
 
 void NoticeChannel::record_verdict(const std::optional<std::string>& objection) {
   State& state = get_state();

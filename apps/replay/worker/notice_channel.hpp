@@ -36,7 +36,7 @@ class NoticeChannel {
   std::uint64_t publish_notice(const IdleHostNotice& notice);
   // Returns once each idle host that this host informs has accepted the notice or is not awaited, or the notice has
   // been replaced. Throws InputError with an objection.
-  void wait_for_verdict(std::uint64_t notice_id) const;
+  void wait_for_verdict(std::uint64_t notice_id);
 
   // Whether any process of this host has compared its trade files with the versions that the job has converted.
   [[nodiscard]] bool has_compared_copies() const;
@@ -46,6 +46,7 @@ class NoticeChannel {
 
   // For the agent. See agent::NoticeHandlers.
   [[nodiscard]] std::optional<std::vector<std::byte>> take_notice();
+  [[nodiscard]] bool is_verdict_awaited() const;
   void record_verdict(const std::optional<std::string>& objection);
   void record_no_receivers();
   // For the agent of an idle host, and then for its launcher. The reader must verify the books.

@@ -107,15 +107,22 @@ std::vector<std::pair<Address, NoticeMessage>> NoticeSender::on_tick(Nanoseconds
 }
 
 std::optional<std::string> NoticeSender::get_verdict() const {
-  std::optional<std::string> verdict = "";
   for (const auto& [incarnation, receiver] : receivers_) {
     const std::optional<std::string> objection = receiver.reply ? receiver.reply->objection : std::nullopt;
     if (objection && !objection->empty()) {
       return fmt::format("host {}, which has no ranks: {}", receiver.peer.host_id, *objection);
     }
-    if (!objection && is_awaited(receiver)) verdict.reset();
   }
-  return verdict;
+  return list_awaited_hosts().empty() ? std::optional<std::string>("") : std::nullopt;
+}
+
+std::vector<int> NoticeSender::list_awaited_hosts() const {
+  std::vector<int> host_ids;
+  for (const auto& [incarnation, receiver] : receivers_) {
+    const bool has_decided = receiver.reply && receiver.reply->objection;
+    if (!has_decided && is_awaited(receiver)) host_ids.push_back(receiver.peer.host_id);
+  }
+  return host_ids;
 }
 
 Nanoseconds NoticeSender::get_next_deadline() const {

@@ -61,6 +61,8 @@ class NoticeSender {
   // Any receiver's objection. Otherwise it is empty if each has accepted the notice or is not awaited, and else
   // absent.
   [[nodiscard]] std::optional<std::string> get_verdict() const;
+  // The identifiers of those that keep the verdict absent.
+  [[nodiscard]] std::vector<int> list_awaited_hosts() const;
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
  private:

@@ -11,6 +11,7 @@ using testing::HasSubstr;
 
 constexpr const char* kTrades = "symbol,side,quantity,price\nA,buy,1,5\n";
 constexpr const char* kOtherTrades = "symbol,side,quantity,price\nA,buy,1,6\n";
+constexpr const char* kLateTrades = "symbol,side,quantity,price\nB,buy,1,5\n";
 
 class IdleHost : public HostDirectories {
  protected:
@@ -66,12 +67,27 @@ TEST_F(IdleHost, ItsBlockedCopyDoesNotHideADifferingOne) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   write_file({0}, "trades.csv", kTrades);
   write_file({1}, "trades.csv", kOtherTrades);
-  write_file({0, 1}, "late.csv", "symbol,side,quantity,price\nB,buy,1,5\n");
+  write_file({0, 1}, "late.csv", kLateTrades);
   wrappers_[1] = PathFault{"block", "pread", "late.csv"}.make_wrapper(get_path(1, "fault"));
   spare_options_ = " --io-timeout 2s";
   ASSERT_NO_FATAL_FAILURE(start_blocked_job("late.csv"));
   remove(get_marker_path());
   expect_objection(0);
+  EXPECT_TRUE(remove(get_path(1, "fault")));
+}
+
+TEST_F(IdleHost, TheJobWaitsForItOnlyForTheRecoverTimeoutAndNamesIt) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0, 1}, "trades.csv", kTrades);
+  write_file({0, 1}, "late.csv", kLateTrades);
+  wrappers_[1] = PathFault{"block", "pread", "late.csv"}.make_wrapper(get_path(1, "fault"));
+  spare_options_ = " --io-timeout 1000s";
+  ASSERT_NO_FATAL_FAILURE(start_blocked_job("late.csv --recover-timeout 7s"));
+  remove(get_marker_path());
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, testing::ContainsRegex("waiting up to 7.* for host [0-9]+, which has no ranks"));
+  EXPECT_THAT(result.standard_error, HasSubstr("waited in vain"));
   EXPECT_TRUE(remove(get_path(1, "fault")));
 }
 
