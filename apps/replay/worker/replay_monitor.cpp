@@ -8,6 +8,9 @@
 
 #include "base/assert.hpp"
 #include "base/field_codec.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/job_size.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 
@@ -45,7 +48,13 @@ double ReplayMonitor::get_recovery_seconds() const noexcept {
 
 void ReplayMonitor::check_book_count(std::uint64_t book_count, const ReplayConfig& config) {
   if (book_count <= progress_.book_count) return;
-  if (!config.is_spare) check_job_memory(book_count, config.machine, config.available_memory_bytes);
+  try {
+    check_job_memory(book_count, config.machine, config.available_memory_bytes);
+  } catch (const InputError& error) {
+    if (progress_.is_initial_host && !config.is_spare) throw;
+    if (progress_.book_count.exchange(book_count) < book_count)
+      print_diagnostic(fmt::format("warning: {}", error.what()));
+  }
   progress_.book_count = book_count;
 }
 

@@ -87,6 +87,7 @@ struct ReplayProgress {
   std::atomic<std::uint64_t> total_step_count;
   std::atomic<std::uint64_t> partition_count;
   std::atomic<std::uint64_t> book_count;  // The greatest that has passed check_book_count.
+  std::atomic<bool> is_initial_host;      // This launcher has had ranks in the job's first epoch.
   std::atomic<std::uint64_t> first_step;
   std::atomic<std::uint64_t> step_count;
   std::atomic<std::uint64_t> saved_step_count;
@@ -167,7 +168,9 @@ class ReplayMonitor {
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_stage_seconds() const;
   // Of the stages that have tasks.
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_idle_seconds() const;
-  // Throws InputError if the books exceed the memory, except on a spare. Otherwise they limit this host's takeovers.
+  void on_first_epoch() noexcept { progress_.is_initial_host = true; }
+  // Throws InputError if the books exceed the memory of an initial host. One that has joined the running job must not
+  // fail it, and only warns. The books then limit this host's takeovers.
   void check_book_count(std::uint64_t book_count, const ReplayConfig& config);
   // Every rank calls it before the steps.
   void set_loop_size(std::uint64_t step_count, std::uint64_t partition_count) noexcept {

@@ -82,6 +82,7 @@ class ReplayWorker {
  private:
   // A restarted rank runs all this again. The stages that the job has finished then return their results at once.
   Status run_stages() try {
+    if (communicator_.get_recovery_count() == 0) monitor_.on_first_epoch();
     if (config_.input_form == InputForm::kDirect) open_input();
     const JobPlan plan = agree_on_plan(communicator_, config_, monitor_.get_progress());
     config_.input.fingerprint_alias = plan.fingerprint_alias;

@@ -25,6 +25,9 @@ The count of threads is an estimate for the library's own: 3 for each rank. The 
 for 40 ranks, and finished a takeover under a limit of 170. A spare
 that has had no ranks knows only the books of its opening file. A control group's `pids.max` is not read.
 
+**A replacement with less memory.** A model tester restarted a lost host on a smaller machine, and its memory check failed the running night on all hosts. Only a launcher that has had
+ranks in the first epoch now refuses the books; a later one warns (`HostCapacity.AReplacementWithLessMemoryDoesNotFailTheJob`). It keeps those first ranks, because it cannot know the book count before.
+
 **Cost.** Four bytes in the responses of a host that has a limit. A replay with files is refused below about 100 descriptors.
 
 **Wrong guesses.**

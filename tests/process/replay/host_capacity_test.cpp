@@ -34,6 +34,20 @@ class HostCapacity : public HostDirectories {
     return std::stoull(find_matches(result.standard_error, R"(3 ranks need (\d+))").at(0));
   }
 
+  // Gives `host` a stand-in for /proc/meminfo, if that is possible.
+  bool limit_memory(int host, std::uint64_t byte_count) {
+    write_file({host}, "meminfo", fmt::format("MemAvailable: {} kB\n", byte_count / 1024 + 1));
+    const std::string setup = fmt::format("mount --bind {} /proc/meminfo", get_path(host, "meminfo").native());
+    wrappers_[host] = {"unshare", "--map-root-user", "--mount", "sh", "-c", setup + R"( && exec "$@")", "sh"};
+    return can_isolate(setup);
+  }
+
+  static std::string make_books(int book_count) {
+    std::string trades = "symbol,side,quantity,price\n";
+    for (int book = 0; book < book_count; ++book) trades += fmt::format("S{},buy,1,1\n", book);
+    return trades;
+  }
+
   void expect_takeover(const std::string& receivers, const std::string& words) {
     ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words + " --closing closing.csv"));
     const ProcessResult result = wait_for_host(0);
@@ -62,12 +76,8 @@ TEST_F(HostCapacity, TheAddressSpaceThatTheLauncherNamesSufficesForATakeover) {
 TEST_F(HostCapacity, ATakeoverOfTwoHostsRespectsTheMemoryOfEachHost) {
   constexpr int kBookCount = 4096;
   const std::uint64_t byte_count = replay::estimate_memory(kBookCount, {.rank_count = 4, .takeover_rank_count = 1}, 5);
-  write_file({0}, "meminfo", fmt::format("MemAvailable: {} kB\n", byte_count / 1024 + 1));
-  const std::string setup = fmt::format("mount --bind {} /proc/meminfo", get_path(0, "meminfo").native());
-  if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount in a user namespace";
-  wrappers_[0] = {"unshare", "--map-root-user", "--mount", "sh", "-c", setup + R"( && exec "$@")", "sh"};
-  std::string trades = "symbol,side,quantity,price\n";
-  for (int book = 0; book < kBookCount; ++book) trades += fmt::format("S{},buy,1,1\n", book);
+  if (!limit_memory(0, byte_count)) GTEST_SKIP() << "cannot mount in a user namespace";
+  const std::string trades = make_books(kBookCount);
   write_file({0, 1, 2, 3, 4}, "trades.csv", trades);
   for (const int host : {1, 3, 4}) block_closing_file(get_path(host));
   start_job({0, 1, 2, 3, 4},
@@ -83,6 +93,19 @@ TEST_F(HostCapacity, ATakeoverOfTwoHostsRespectsTheMemoryOfEachHost) {
   ASSERT_TRUE(wait_until([&] { return count_ranks(0) + count_ranks(1) + count_ranks(2) == 20; }));
   EXPECT_EQ(count_ranks(0), 5);
   EXPECT_THAT(Subprocess({"cat", get_path(1, "closing.csv")}).wait().standard_output, HasSubstr("S4095,"));
+  EXPECT_EQ(wait_for_host(0).exit_status, 0);
+}
+
+TEST_F(HostCapacity, AReplacementWithLessMemoryDoesNotFailTheJob) {
+  if (!limit_memory(3, 16 << 20)) GTEST_SKIP() << "cannot mount in a user namespace";
+  write_file({0, 1, 2, 3}, "trades.csv", make_books(4096));
+  const std::string words =
+      "replay -n 6 --cores 1 --trades trades.csv --output output --closing closing.csv --takeover-after 50s";
+  ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words));
+  start_command(3, words + make_job_options(3, 2));
+  const ProcessResult result = wait_for_host(3);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("warning: 4096 books on 2 ranks"));
   EXPECT_EQ(wait_for_host(0).exit_status, 0);
 }
 
