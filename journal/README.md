@@ -374,6 +374,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A host overwrote its votes for a job in which it had none](bugs/membership/overwritten-first-membership.md)
 - [A host that returned with its state could not help a `run --start-timeout` job to recover](bugs/membership/returned-host-did-not-count.md)
 - [A host with the only copy of its output said that it was a spare](bugs/membership/restarted-host-reports-being-a-spare.md)
+- [A host without ranks failed or hung the job](bugs/membership/idle-hosts-failed-or-hung-the-job.md)
 - [A job needed `--force-new-job` after an agent had never stored its state](bugs/membership/unstored-agent.md)
 - [A job resumed after a majority without state had run a second one](bugs/membership/second-job-after-a-majority-lost-its-state.md)
 - [A job waited for a host that it had quarantined](bugs/membership/job-waited-for-its-own-quarantine.md)
@@ -468,6 +469,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A replay resumed with other generated input](bugs/night/resumed-generated-input.md)
 - [A resume accepted an earlier release's mix of two book counts](bugs/night/mixed-counts-of-generated-books.md)
 - [A resume exported the keys and kept columns of an earlier delivery](bugs/night/resume-kept-old-annotations.md)
+- [A resume replaced every file of an export of release 0.4.0](bugs/night/resume-replaced-the-export-of-release-0-4.md)
 - [A resume with another rank count and an empty disk](bugs/night/resumed-step-count.md)
 - [A running host with other input counted as absent](bugs/night/running-host-with-other-input-counted-as-absent.md)
 - [A slewed clock looked like congestion, and `EOPNOTSUPP` like a cache miss](bugs/night/slewed-clocks-and-cached-shards.md)
@@ -599,8 +601,10 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A drain before the first epoch, and a drain that blocked a required move](bugs/storage/drain-before-the-first-epoch.md)
 - [A drain between two stages stopped the job](bugs/storage/drain-between-two-stages.md)
 - [A drain counted the shards on a failed disk](bugs/storage/drain-counted-shards-on-a-failed-disk.md)
+- [A drain exited with 1 if another host ended the epoch first](bugs/storage/late-statement-after-a-subgroups-stage.md)
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
 - [A drain relied on what the ranks remembered](bugs/storage/drain-relied-on-the-ranks-memory.md)
+- [A drain stopped the job although a host without ranks had the copies](bugs/storage/drain-beside-a-returned-host.md)
 - [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
 - [A file for each of a million partitions](bugs/storage/a-file-for-each-partition.md)
 - [A job completed without a finished loop's output if no recovery followed the fault](bugs/storage/output-lost-without-a-recovery.md)
@@ -674,7 +678,9 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A shard test started another job before its port was free](bugs/tests/other-job-started-before-the-port-was-free.md)
 - [Checks that had become weaker](bugs/tests/weakened-checks.md)
 - [Concurrent Open MPI tests shared one session directory](bugs/tests/open-mpi-session-directory.md)
+- [Existing tests that the fixes of drains, churn and large jobs changed](bugs/tests/review-of-drain-churn-and-scale-tests.md)
 - [Existing tests that the fixes of positions, drains and bindings changed](bugs/tests/review-of-changed-tests.md)
+- [Existing tests that the work on verification, the pack, joins, books and idle hosts changed](bugs/tests/review-of-the-tests-changed-for-the-limits.md)
 - [Faults that reached a replay late, or only in part](bugs/tests/late-faults-in-replay-tests.md)
 - [Four tests were near their timeouts on loaded cores](bugs/tests/tests-near-their-timeouts.md)
 - [Races and blind spots in the tests of the fixes after 0.4.0](bugs/tests/races-in-the-tests-of-the-fixes.md)

@@ -75,7 +75,7 @@ Sleeping ranks, key ranges, small output copies and the long window had landed. 
 A fifth of the time was in stages with almost no work. `fetch` ended 2 to 4 s after its last task, and each round trip of all hosts took 50 to 300 ms because some host was always stalled. So stages and calls were
 removed next, and heartbeats, which took 9% of the cores in the parse, became rarer.
 
-## Now: 54 s, against a limit of 37 s
+## Release 0.4.0: 54 s, against a limit of 37 s
 This is the median of three runs, of 60.4, 50.3 and 54.0 s. The hosts sent 76 to 111 MB/s at 7.4 ns a byte, so the processor's limit is 25 s and the network's 37 s. The night sends only 19 of the
 budget's 60 bytes, which takes 12 s at that rate, so the processor's limit is the one to compare with: we are at 2.2 times that.
 
@@ -103,8 +103,79 @@ budget's 60 bytes, which takes 12 s at that rate, so the processor's limit is th
 
 A single request here is a batch of the steps. This run had 63, each of about 1,500 steps, four at a time.
 
-## What stands in the way
+### What stood in the way
 - **CPU time.** A host uses 58 core-seconds, which is 29 s even if none ever waited. That is 1,240 ns a row, against the budget's 1,050 with the tunnel.
 - **The slowest machine in the steps,** about 10 s. Its share is fixed, and over a third of its cost is the kernel's, such as fresh pages and the page cache. [Weights](decisions/weights-of-hosts.md) gained nothing where slowness
   moved between hosts. They were not tried on this cluster, where one host stayed slow and yet too fast to be evicted.
 - **Stages in sequence.** The export could use the cores that idle in the steps, which would hide most of its 9 s. That needs files of uncommitted output, and was not built.
+
+## Now: 39.6 s with verification, against a limit of 28 s
+These three runs share one cluster; [the night's entry](decisions/the-night-with-verification.md) has all of its runs. The limit is a host's 55.7 core-seconds on two cores. The design's budget gave 25 s on
+an earlier cluster, and the network's rates were not measured again. With `--verify`, e79b130a took 282 s on another cluster, 233 s of them in that stage.
+
+e79b130a without `--verify`:
+
+| Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start | 0.8 | 0.4 | 0 | 0.8 / 0.8 / 0.8 | 10 | 13 | 2 | 0 | 73 | 1 | 10 / 13 / 2 / 0 / 73 / 2 |
+| survey | 0.4 | 0.3 | 1 | 0.3 / 0.3 / 0.3 | 11 | 17 | 7 | 2 | 61 | 3 | 12 / 17 / 14 / 3 / 47 / 8 |
+| parse | 8.9 | 15.5 | 4 | 8.4 / 8.6 / 8.8 | 77 | 4 | 8 | 3 | 5 | 3 | 73 / 5 / 10 / 2 / 5 / 5 |
+| match | 0.3 | 0.2 | 3 | 0.1 / 0.2 / 0.2 | 9 | 19 | 12 | 3 | 54 | 3 | 11 / 23 / 13 / 4 / 38 / 11 |
+| summarize | 1.4 | 1.7 | 4 | 1.0 / 1.1 / 1.3 | 58 | 7 | 9 | 2 | 22 | 3 | 62 / 7 / 8 / 1 / 20 / 2 |
+| pack | 8.0 | 11.0 | 782 | 7.3 / 7.7 / 7.9 | 25 | 9 | 37 | 0 | 12 | 17 | 24 / 9 / 38 / 0 / 11 / 17 |
+| steps | 11.1 | 10.7 | 90 | 11.1 / 11.1 / 11.1 | 25 | 16 | 7 | 2 | 47 | 2 | 30 / 19 / 8 / 2 / 34 / 7 |
+| export plan | 0.5 | 0.4 | 0 | 0.5 / 0.5 / 0.5 | 22 | 15 | 6 | 0 | 53 | 3 | 22 / 13 / 5 / 0 / 58 / 1 |
+| export | 7.4 | 12.6 | 2 | 7.0 / 7.1 / 7.3 | 72 | 10 | 5 | 3 | 7 | 2 | 62 / 11 / 9 / 2 / 7 / 8 |
+| closing | 0.8 | 0.5 | 1 | 0.8 / 0.8 / 0.9 | 5 | 18 | 7 | 0 | 66 | 3 | 5 / 21 / 8 / 0 / 53 / 13 |
+| whole command | 39.7 | 53.3 | 886 | 39.7 / 39.8 / 39.8 | 44 | 10 | 12 | 2 | 26 | 5 | 44 / 12 / 13 / 2 / 19 / 10 |
+
+The runbook's command. The steps now include about two thirds of the export, which is why they no longer idle:
+
+| Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start | 1.0 | 0.4 | 1 | 1.0 / 1.0 / 1.0 | 9 | 11 | 2 | 0 | 76 | 2 | 8 / 9 / 2 / 0 / 81 / 0 |
+| survey | 0.5 | 0.3 | 1 | 0.4 / 0.4 / 0.4 | 10 | 14 | 5 | 2 | 66 | 3 | 11 / 13 / 5 / 2 / 61 / 7 |
+| parse | 8.8 | 15.4 | 2 | 8.4 / 8.6 / 8.8 | 77 | 4 | 8 | 3 | 5 | 3 | 74 / 5 / 11 / 2 / 4 / 4 |
+| match | 0.5 | 0.2 | 1 | 0.2 / 0.2 / 0.3 | 11 | 15 | 7 | 4 | 59 | 4 | 11 / 17 / 6 / 4 / 44 / 18 |
+| summarize | 1.4 | 1.7 | 2 | 0.9 / 1.1 / 1.3 | 60 | 6 | 7 | 1 | 23 | 3 | 57 / 7 / 10 / 1 / 21 / 3 |
+| pack | 8.9 | 11.3 | 781 | 7.7 / 8.1 / 8.3 | 23 | 9 | 35 | 2 | 14 | 17 | 23 / 9 / 34 / 2 / 15 / 17 |
+| steps | 11.3 | 18.0 | 90 | 11.3 / 11.3 / 11.3 | 51 | 21 | 8 | 4 | 13 | 3 | 51 / 21 / 8 / 4 / 12 / 5 |
+| verify | 1.7 | 2.9 | 1 | 1.2 / 1.4 / 1.7 | 74 | 9 | 4 | 3 | 8 | 2 | 74 / 10 / 6 / 2 / 2 / 6 |
+| export plan | 0.4 | 0.4 | 0 | 0.4 / 0.4 / 0.4 | 37 | 20 | 3 | 8 | 29 | 3 | 37 / 21 / 6 / 7 / 24 / 5 |
+| export | 3.6 | 4.2 | 1 | 3.1 / 3.2 / 3.5 | 49 | 10 | 5 | 2 | 33 | 2 | 51 / 11 / 6 / 2 / 24 / 6 |
+| closing | 1.3 | 0.7 | 1 | 1.3 / 1.3 / 1.3 | 8 | 13 | 5 | 0 | 70 | 3 | 9 / 16 / 6 / 0 / 57 / 12 |
+| whole command | 39.6 | 55.7 | 881 | 39.6 / 39.6 / 39.7 | 46 | 11 | 13 | 3 | 22 | 6 | 45 / 13 / 14 / 2 / 17 / 9 |
+
+A step took 0.78 ms, and the slowest 1% took 2.4 ms. With random keys and a kept column, the limit is 46 s:
+
+| Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start | 1.4 | 0.5 | 0 | 1.4 / 1.4 / 1.4 | 6 | 8 | 3 | 0 | 81 | 2 | 5 / 7 / 1 / 0 / 87 / 0 |
+| survey | 0.6 | 0.4 | 1 | 0.4 / 0.4 / 0.5 | 12 | 20 | 8 | 1 | 55 | 4 | 9 / 12 / 26 / 0 / 33 / 20 |
+| parse | 10.1 | 18.3 | 2 | 9.7 / 9.9 / 10.1 | 61 | 21 | 9 | 0 | 4 | 4 | 60 / 21 / 11 / 0 / 3 / 5 |
+| hash rows | 5.9 | 8.8 | 377 | 5.2 / 5.6 / 5.8 | 42 | 8 | 27 | 0 | 9 | 13 | 43 / 10 / 27 / 0 / 4 / 16 |
+| match | 3.6 | 2.4 | 3 | 1.1 / 1.7 / 3.4 | 43 | 10 | 6 | 0 | 39 | 2 | 34 / 8 / 15 / 0 / 39 / 4 |
+| fetch | 0.8 | 0.8 | 5 | 0.5 / 0.6 / 0.7 | 28 | 20 | 14 | 0 | 35 | 2 | 25 / 23 / 14 / 0 / 31 / 6 |
+| join | 0.4 | 0.3 | 1 | 0.2 / 0.2 / 0.3 | 26 | 7 | 10 | 0 | 56 | 1 | 24 / 9 / 21 / 0 / 43 / 4 |
+| summarize | 1.2 | 1.4 | 2 | 0.8 / 0.9 / 1.1 | 55 | 12 | 8 | 0 | 22 | 2 | 53 / 12 / 11 / 0 / 20 / 4 |
+| pack | 20.3 | 26.5 | 1744 | 17.1 / 17.8 / 18.1 | 27 | 10 | 35 | 2 | 10 | 17 | 24 / 12 / 31 / 3 / 16 / 15 |
+| steps | 17.2 | 25.8 | 90 | 17.2 / 17.2 / 17.2 | 48 | 20 | 7 | 9 | 15 | 2 | 44 / 20 / 14 / 6 / 14 / 2 |
+| verify | 2.1 | 2.8 | 1 | 1.2 / 1.5 / 2.1 | 61 | 9 | 4 | 2 | 22 | 1 | 67 / 11 / 14 / 2 / 2 / 4 |
+| export plan | 0.6 | 0.5 | 0 | 0.6 / 0.6 / 0.7 | 22 | 14 | 4 | 7 | 53 | 1 | 25 / 14 / 13 / 6 / 43 / 1 |
+| export | 3.6 | 2.8 | 1 | 1.9 / 2.9 / 3.5 | 22 | 12 | 4 | 4 | 57 | 1 | 42 / 19 / 13 / 3 / 22 / 2 |
+| closing | 1.2 | 0.7 | 1 | 1.2 / 1.2 / 1.3 | 10 | 14 | 6 | 1 | 69 | 1 | 10 / 15 / 17 / 3 / 51 / 4 |
+| whole command | 69.3 | 92.2 | 2230 | 69.3 / 69.3 / 69.4 | 37 | 14 | 16 | 3 | 24 | 7 | 35 / 13 / 22 / 3 / 21 / 6 |
+
+| Stage | The hosts were | Why the last ones were last |
+|---|---|---|
+| Parse, verify | Busy | The tail is under 0.5 s |
+| Pack, hash rows | Sending. The tunnel and the time that it makes the hypervisor take are half of the cores | The last tenth has the same shares, so they had more left to receive |
+| Steps | Busy, with the export in what was idle time | The busiest lost up to 3.8 of 22.6 core-seconds, or had slower cores |
+| Export | Busy at first, and then idle for a third of the stage | Hosts that were saturated in the steps have most of their files left |
+| Start, plan, closing and the short stages | Waiting for round trips, 4 s together | A late host in each of about 70 calls |
+| Match, with random keys | In a tail of 1.7 s | Not examined |
+
+### What stands in the way
+- **CPU time.** 0.85 of e79b130a is 34 s, and the cores' 28 s of work and 2.4 s of stolen time leave less than 4 s for all waiting. Verification has added 1.6 core-seconds. The parse (15) and the export (12) have flat profiles.
+- **The bytes of the pack.** Each event crosses the network twice, at 8.2 bytes and about 7 ns a byte. With random keys it is 18.5 bytes, of which 14.5 are entropy, and 8 more for the keys' hashes.
+- **Round trips.** The closing takes 0.5 s longer than in e79b130a, and the pack 0.9 s; they now have the checks of the export, of hosts without ranks and of the stored cells.

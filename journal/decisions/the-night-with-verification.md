@@ -40,3 +40,22 @@ Which of the three reasons discards the batches, and what does the export gain w
 
 ## The question for the fourth cluster
 What does the runbook's command take with all changes, alternating with e79b130a, and with random keys? The targets name 64 machines, and no change has been timed together with the others.
+
+**The answer.** Seconds of the slowest host, in the order of the runs, after one untimed night of 41.6 s. All hosts had the generator's books, and no run had a recovery. The last three runs of the new code
+have the export's file operations at normal priority.
+
+| Night | Runs |
+|---|---|
+| e79b130a without `--verify`, alternating | 41.2, 40.9, 38.9; 39.8 |
+| The runbook's command, c71f7ee4; 6801691c | 42.1, 38.1, 39.3; 38.1, 39.7, 42.0 |
+| The same with random keys and a kept column, c71f7ee4 | 72.1, 69.4, 73.8 |
+
+| Target | Result |
+|---|---|
+| `verify` in 6 s | Met: 1.6 to 2.2 s. It was not run on 3,000 ranks |
+| The whole command in 45 s | Met on this cluster. The second and third took 59 to 67 s, where e79b130a took 69 to 70 s without `--verify` |
+| 0.85 of e79b130a without `--verify` | **Missed:** 0.98 by the medians |
+| Random keys in 1.5 times, without an eviction | **Missed:** 1.8, without one. The baseline had 3.3 |
+| 1.2 s without a step after a loss | **Missed:** [2.4 to 2.8 s](age-of-uncopied-output.md) |
+
+The random night first failed, because its files, two copies and export exceed the 8 GiB of a machine's data disk. Its three runs used the root disk, which has no loop device. [Where the time goes](../where-the-time-goes.md) has the tables.

@@ -16,6 +16,7 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 | N7, L10 | An error before a set's first task evicts nobody | `HostFault.AFullDiskAtTheStartOfADataSetCostsOnlyTheFirstHost` |
 | N11, I20 | A Parquet process's death counts as an error of the input | `ParquetHelper.TheTaskOfAKilledOneIsRepeated` |
 | I21 | So does its read error | `ParquetHelper.ItsReadErrorCostsOnlyItsHost` |
+| A disk fails under temporary cells | The reader's error ends the job, although the cells can be recomputed | `Conversion.TheOtherHostsRecomputeTheTemporaryCellsOfAFailedDisk` |
 | A trade file's only host has a full disk | Parsed rows are stored where they are read | `HostFault.AFullDiskOnTheOnlyHostWithATradeFileCostsOnlyTime` |
 
 `ReplayOutcome.AClosingFileThatOneHostCannotWriteFailsAllHosts` and `ABlockedClosingFileFailsAllHostsAtTheIoTimeout` assert today's behaviour, so a fix of N3 must replace them.
@@ -55,8 +56,9 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 
 | Bug | Why |
 |---|---|
-| M2: a saturated network evicts healthy hosts | It was seen on 64 machines, and depends on rates. The simulator models a host's own delay, for which an eviction is right, but no load that the job causes |
-| S11, J12: idle hosts use the cores, and 1,000 have not finished a night | The cost is a rate, and its script was near its threshold on four cores |
+| S11, J12: false timeouts on 500 machines, and no night on 1,000 | They were seen only on real machines, whose first packets to a new peer are late |
+| `rankscan status` blames the waiting ranks while the job waits for a spare | A warning names the spare. No test was written |
+| A late host can get more ranks than its memory allows | No test was written |
 | J30: a program under a script outlives its agent's socket | It was never observed |
 | Hundreds of first nonblocking MPI calls exceed `ulimit -n` | A thread completes calls and frees their descriptors meanwhile. A test with 128 calls under a limit of 128 did not fail once in about 55 runs |
 | The three faults that were seen once | Nobody has reproduced them |
