@@ -103,8 +103,11 @@ class DrainCheck {
 
   bool hand_over_only_copies() {
     const auto hand_over = [this](const LeaderContext& context) {
-      network_->load_registered_sets(context);
-      network_->share_sets(context);
+      const bool has_unknown_set = !network_->share_registered_sets(context);
+      if (context.group.is_true_anywhere(has_unknown_set && context.layout->own_host.is_draining)) {
+        print_diagnostic("warning: a draining host may have the only copy of a data set, and cannot read its record");
+        return encode_fields(false);
+      }
       sets_ = network_->open_known_sets(/*includes_received=*/true);
       if (!locate_only_copies(context)) return encode_fields(true);
       publish_state(ReleaseState::kPending);

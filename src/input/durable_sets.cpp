@@ -134,7 +134,7 @@ void DurableSets::record_copies(std::uint64_t set_id, const DataSetCopies& copie
   if (const auto entry = entries_.find(set_id); entry != entries_.end()) entry->second.copies = copies;
 }
 
-void DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry) {
+std::vector<std::uint64_t> DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry) {
   forget_removed_sets();
   // An outdated entry would hide the set that has replaced it.
   forget_sets_if([&](const Entry& entry) {
@@ -151,6 +151,7 @@ void DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry)
                      std::move(worker),
                      std::move(result)});
   }
+  std::vector<std::uint64_t> unread_ids;
   context.group.gather_reports<bool>([&]() -> std::optional<bool> {
     for (; !reads.empty(); reads.pop_back()) {
       RecordRead& read = reads.back();
@@ -161,11 +162,13 @@ void DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry)
         if (record != records->end())
           add_received_set({read.options, std::make_shared<const SetRecord>(std::move(*record))});
       } catch (const std::exception& error) {
-        print_diagnostic(fmt::format("warning: {}", error.what()));  // The job could not read this copy either.
+        print_diagnostic(fmt::format("warning: {}", error.what()));
+        unread_ids.push_back(read.options.set_id);
       }
     }
     return true;
   });
+  return unread_ids;
 }
 
 void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_set_id, SetRegistry* registry) {

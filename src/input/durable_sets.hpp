@@ -38,8 +38,9 @@ class DurableSets {
   // By set id.
   [[nodiscard]] const std::map<std::uint64_t, Entry>& get_entries() const noexcept { return entries_; }
 
-  // Collective among the leaders: adds the sets of `registry` whose commit record this host has.
-  void load_sets(const LeaderContext& context, SetRegistry* registry);
+  // Collective among the leaders: adds the sets of `registry` whose commit record this host has. Returns the ids of
+  // those whose record it has failed to read.
+  std::vector<std::uint64_t> load_sets(const LeaderContext& context, SetRegistry* registry);
   // Collective among the leaders. Each of them and its `registry` then have the sets of all, and their copy counts for
   // `host_set_id`.
   void share_sets(const LeaderContext& context, std::uint64_t host_set_id, SetRegistry* registry);

@@ -68,8 +68,13 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   void locate_sets(const LeaderContext& context);
   // Before the stage that has committed or found the durable `set` returns on any rank.
   void register_set(const LeaderContext& context, const DataSetState& set, const SetRecord& record) const;
-  // Collective: each leader adds the sets of its host's SetRegistry that its process does not know.
-  void load_registered_sets(const LeaderContext& context) { durable_sets_.load_sets(context, set_registry_.get()); }
+  // Collective: each leader adds the sets of its host's SetRegistry that its process does not know, and shares them.
+  // Returns false if this host may have a set whose commit record no host has been able to read.
+  bool share_registered_sets(const LeaderContext& context) {
+    const std::vector<std::uint64_t> unread_ids = durable_sets_.load_sets(context, set_registry_.get());
+    share_sets(context);
+    return std::ranges::all_of(unread_ids, [&](std::uint64_t id) { return durable_sets_.get_entries().contains(id); });
+  }
   // Collective: each leader receives the durable sets that only others know.
   void share_sets(const LeaderContext& context);
   // Collective: sets the placement of `sets`. Returns the ids of the recomputable ones that lack a partition.

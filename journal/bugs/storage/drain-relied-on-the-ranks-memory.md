@@ -54,3 +54,7 @@ All 288 cases of the sweep of drains passed, and the new process tests passed 24
 
 `DrainJob.AReturnedHostGetsRanksWhileADrainWaitsForTheStage` failed once in about 40 runs: the job was complete before the released
 host had left, so that host rightly exited with 0. The test's job now runs until that host has exited.
+
+## An unreadable record
+A reviewer saw that a host only warned if it could not read the commit record of a set that all ranks had forgotten. If no other host had the record either, the drain gave 143, although the error may pass.
+The job now stops instead, as for any only copy that cannot be handed over (`DrainAfterRestart.AForgottenSetWhoseRecordIsUnreadablePreventsARelease`).

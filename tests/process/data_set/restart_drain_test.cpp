@@ -105,6 +105,18 @@ TEST_F(DrainAfterRestart, ASetThatAllRanksHaveForgottenIsHandedOver) {
   finish_without_host(2);
 }
 
+TEST_F(DrainAfterRestart, AForgottenSetWhoseRecordIsUnreadablePreventsARelease) {
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
+  for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
+  for (int host = 0; host < kHostCount; ++host) {
+    std::filesystem::rename(get_directory(host), get_directory(host) += "-moved");
+    std::filesystem::create_directory_symlink(get_directory(host), get_directory(host));  // Opening it gives ELOOP.
+  }
+  create_file("stages");
+  wait_for_runs("stage", 1);
+  expect_unreleased_drain(2);
+}
+
 TEST_F(DrainAfterRestart, ALaterSetDoesNotHideOneThatAllRanksHaveForgotten) {
   ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
   for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
