@@ -60,10 +60,12 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
     if (std::cmp_less(core, resources.cores.size())) resources.cores.set(core);
   }
   resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
-  resources.has_absent_hosts = is_job_communicator_ && options.network.spans_machines &&
-                               (!membership.idle_hosts.empty() || std::ranges::count_if(config.host_ids, [&](int id) {
-                                                                    return id < options.host_count;
-                                                                  }) < options.host_count);
+  const auto has_node_rank = [&](int host_id) { return host_id < options.host_count; };
+  const auto may_return = [](const protocol::Peer& peer) { return peer.incarnation != 0; };
+  resources.has_absent_hosts =
+      is_job_communicator_ && options.network.spans_machines &&
+      (!membership.idle_hosts.empty() || std::ranges::any_of(membership.former_hosts, may_return) ||
+       std::ranges::count_if(config.host_ids, has_node_rank) < options.host_count);
   return config;
 }
 

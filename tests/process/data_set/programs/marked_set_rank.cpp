@@ -2,6 +2,7 @@
 // therefore has no handle of the set. At the end it opens the set and checks every cell.
 //
 // Its settings are the environment variables SET_NAME:
+// - CHECKED_SUFFIX: With "-later", it checks the second set instead, and waits for its partitions.
 // - COPIES: The set's copy count.
 // - SUBGROUP: A subgroup of all ranks writes the set.
 // - FIRST_WRITER: That subgroup has only the ranks from this one on.
@@ -70,7 +71,10 @@ void write_later_set(Communicator& job) {
 }
 
 void check_set(Communicator& job) {
-  const rankscan::DataSet set = open_data_set(job, get_text("DIRECTORY")).value();
+  const std::string suffix = get_text("CHECKED_SUFFIX");
+  rankscan::OpenDataSetOptions options;
+  options.waits_for_partitions = !suffix.empty();
+  const rankscan::DataSet set = open_data_set(job, get_text("DIRECTORY") + suffix, options).value();
   const auto check_partition = [&](const TaskContext& context) {
     rankscan::DataSetReader reader = set.make_reader({.stop_token = context.stop_token});
     const std::uint64_t partition = context.task_index;
@@ -101,7 +105,7 @@ void run_subgroup_stage(Communicator& job) {
 rankscan::LeaderResult write_chain_of_sets(Communicator& job) {
   std::optional<rankscan::DataSet> previous;
   for (int index = 0; !previous || previous->get_summaries().front().empty(); ++index) {
-    rankscan::DataSetOptions options = make_set_options("-" + std::to_string(index));
+    rankscan::DataSetOptions options = make_set_options(std::string("-").append(std::to_string(index)));
     options.is_durable = false;
     const auto write_task = [](rankscan::DataSetWriter& writer) {
       write_partition(writer);
@@ -163,7 +167,7 @@ void run_attempt(Communicator& job, std::int64_t& iteration) {
     return;
   }
   if (iteration == 0) {
-    const bool is_writer = job.rank() >= std::stoi("0" + get_text("FIRST_WRITER"));
+    const bool is_writer = job.rank() >= std::stoi(get_text("FIRST_WRITER", "0"));
     std::optional<Communicator> subgroup =
         get_text("SUBGROUP").empty() ? std::nullopt : job.split(is_writer ? 0 : 1, job.rank());
     if (is_writer) write_set(subgroup ? *subgroup : job);

@@ -1,4 +1,4 @@
-// A drain while a host that has lost its ranks still has copies of a data set.
+// A host that has lost its ranks still has copies of a data set, which a drain or a stage needs.
 #include "data_set/data_set_job.hpp"
 
 namespace rankscan::test {
@@ -55,6 +55,26 @@ TEST_F(DrainBesideReturnedHost, TheJobStopsIfThatHostDoesNotReturn) {
   ::kill(hosts_.at(3)->get_pid(), SIGTERM);
   EXPECT_EQ(wait_for_host(3).exit_status, 1);
   EXPECT_THAT(wait_for_job(128 + SIGTERM), testing::HasSubstr("only draining hosts have some partitions"));
+}
+
+using PausedAddedHost = DrainBesideReturnedHost;
+
+TEST_F(PausedAddedHost, TheJobWaitsForItsOnlyCopy) {
+  program_ = "marked_set_rank";
+  timeout_options_ = "--takeover-after 1s --evict-slow-hosts never --recover-timeout 40s";
+  settings_ = {{"COPIES", "1"}, {"WORK", "stage"}, {"CHECKED_SUFFIX", "-later"}};
+  added_host_role_ = "--join";
+  start_job(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_iteration(0));
+  start_host(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_iteration(3));
+  create_file("later set");
+  ASSERT_TRUE(wait_until([&] { return !exists(get_path("later set")); }));
+  signal_host(3, SIGSTOP);
+  open_gate();
+  ASSERT_NO_FATAL_FAILURE(wait_for_message(0, "no reachable host has"));
+  signal_host(3, SIGCONT);
+  wait_for_job(0);
 }
 
 }  // namespace
