@@ -112,6 +112,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Syntax is detected; meaning is declared](decisions/declared-schema.md)
 - [Takeover](decisions/takeover.md)
 - [Tasks and data sets](decisions/tasks-and-data-sets.md)
+- [Testing the changes for speed and the limits](decisions/testing-the-speed-and-limits.md)
 - [Testing the step loop against its sequential program](decisions/loop-simulation.md)
 - [The age of uncopied output](decisions/age-of-uncopied-output.md)
 - [The agent under a foreign launcher is an executable](decisions/agent-executable.md)
@@ -643,6 +644,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Ten timeouts ended a repair that was making progress](bugs/storage/timeouts-during-a-repair.md)
 - [The broadcast of a state log timed out in every epoch](bugs/storage/state-log-on-a-slow-link.md)
 - [The copies followed the launchers at the start, not the machines](bugs/storage/machines-that-hold-copies.md)
+- [The job did not wait for a lost host that had joined](bugs/storage/pause-of-a-joined-host.md)
 - [The job's outcome did not depend on the output of its finished loops](bugs/storage/loop-finished-output.md)
 - [The tests that the move to data sets changed or removed](bugs/storage/check-of-the-tests-changed-for-data-sets.md)
 - [ThreadSanitizer took reused addresses for races](bugs/storage/thread-sanitizer-and-mremap.md)

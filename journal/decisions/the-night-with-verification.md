@@ -59,3 +59,16 @@ have the export's file operations at normal priority.
 | 1.2 s without a step after a loss | **Missed:** [2.4 to 2.8 s](age-of-uncopied-output.md) |
 
 The random night first failed, because its files, two copies and export exceed the 8 GiB of a machine's data disk. Its three runs used the root disk, which has no loop device. [Where the time goes](../where-the-time-goes.md) has the tables.
+
+## On one quiet machine
+`whole_night.py --files 120 --nodes 8` runs the runbook's command on 8 emulated hosts of 2 cores, with 512 ranks. The runs alternate, and have equal digests.
+
+| | e79b130a | 7b1aa35a |
+|---|---|---|
+| The whole command, seconds | 33.3, 32.6, 36.0 | 10.5, 11.1, 12.5 |
+| `verify` | 23.2, 23.3, 25.3 | 0.5, 0.4, 0.5 |
+| `pack`, which now reads its cells back | 1.5, 1.4, 1.6 | 1.8, 1.9, 2.3 |
+| The steps and the export | 4.9, 4.6, 5.6 | 5.0, 5.4, 6.1 |
+| Bytes sent for a row | 448 | 16 |
+
+These hosts hardly wait for one another, so the export beside the steps gains nothing, and it costs up to 0.8 s together with the states for verification.
