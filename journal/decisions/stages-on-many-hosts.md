@@ -69,3 +69,7 @@ The search for a slow task to repeat still visits all running tasks, and each ho
 ## Tests
 `Scaling.ALeaderKeepsItsConnectionsToAllHosts`, `Scaling.OnlyALargeJobRaisesTheLimitOfDescriptors`, `RequestServerTest.AnIdleConnectionHasNoThread`,
 `LargeLeaderGroupTest.*`, `TaskCoordinatorTest.*` and `RequestInterval.*`.
+
+## The second question for the cluster
+With connections that open gradually and a suspicion timeout that grows with the host count, do 500 machines finish
+without a recovery? Do 1,000 hosts finish, also with ten lost hosts and a partition? Only a real tunnel has the cost of a first packet.

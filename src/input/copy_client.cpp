@@ -20,7 +20,7 @@ constexpr std::chrono::milliseconds kMaxPause{250};
 bool is_transfer(std::span<const Bytes> parts) {
   RequestTrailer trailer;
   return parts.back().size() >= sizeof trailer && FieldReader(parts.back().last(sizeof trailer)).read(trailer) &&
-         trailer.kind != RequestKind::kLeader;
+         (trailer.kind == RequestKind::kStore || trailer.kind == RequestKind::kRead);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 namespace rankscan::input {
 
 // The body of a kStore request is fragments, and its reply is empty. The body of a kRead request is ChunkRanges.
-// A kLeader request is for a LeaderGroup.
-enum class RequestKind : std::uint64_t { kStore, kRead, kLeader };
+// A kLeader request is for a LeaderGroup. The body and the reply of a kKeepalive request are empty.
+enum class RequestKind : std::uint64_t { kStore, kRead, kLeader, kKeepalive };
 
 // It follows the body, which a sender then does not have to move.
 struct RequestTrailer {

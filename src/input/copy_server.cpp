@@ -97,6 +97,7 @@ struct CopyServer::State {
 
   std::vector<std::byte> handle_request(Bytes request) {
     const RequestTrailer trailer = read_trailer(request);
+    if (trailer.kind == RequestKind::kKeepalive) return {};
     if (trailer.kind == RequestKind::kLeader) {
       return handle_leader_request(trailer.target_id, request.first(request.size() - sizeof trailer));
     }

@@ -179,6 +179,8 @@ void HostNetwork::hold_election(HostRounds& rounds) {
     client_->set_max_idle_stream_count(connection_count);
     return server_->get_address();
   });
+  keepalive_sender_.reset();
+  if (election_.layout->is_leader) keepalive_sender_.emplace(election_.layout, client_);
 }
 
 void HostNetwork::begin_epoch(HostRounds& rounds) {

@@ -11,6 +11,7 @@
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
 #include "input/durable_sets.hpp"
+#include "input/keepalive_sender.hpp"
 #include "input/leader_election.hpp"
 #include "system/random_id.hpp"
 
@@ -111,7 +112,8 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   std::shared_ptr<SetHistory> set_history_ = std::make_shared<SetHistory>();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
-  std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
+  std::optional<KeepaliveSender> keepalive_sender_;  // On a leader, for the hosts of the latest election.
+  std::vector<std::weak_ptr<DataSetState>> sets_;    // In the order of their commits.
   DurableSets durable_sets_;
   std::shared_ptr<LoopReporter> reporter_;
   std::shared_ptr<SetRegistry> set_registry_;  // It may be null.

@@ -184,7 +184,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
     request_eviction_after_disk_error(context);
     if (on_report) on_report(is_idle);
     // A host that has just become idle gets its reply at once, so that `on_report` need not wait.
-    const bool may_wait = is_idle || offer.has_value();
+    const bool may_wait = is_idle || offer.has_value() || !on_report;
     const TaskRequest request{std::exchange(offer, std::nullopt), pool.make_report(call_time), may_wait};
     const Clock::time_point start_time = Clock::now();
     if (request.offer || request.report.has_news() || start_time >= next_request_time_) {

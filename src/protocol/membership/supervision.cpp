@@ -7,15 +7,15 @@
 namespace rankscan::protocol {
 namespace {
 
-// Healthy machines of a shared cluster are silent for up to 0.2 s, and a job must tolerate a pause of 0.2 s more.
-constexpr Nanoseconds kShortSuspicionTimeoutNs = 440'000'000;
 // A stopped rank can only be killed, which costs more than the wait for a short pause.
 constexpr Nanoseconds kMinStopTimeoutNs = 1'000'000'000;
 
 // If no rank can move, an early failure gains nothing.
-Nanoseconds get_suspicion_timeout(const EpochDriver& epoch, const JobSettings& settings, Relocation relocation) {
+Nanoseconds get_suspicion_timeout(const EpochDriver& epoch, const Membership& membership, Relocation relocation) {
+  const JobSettings& settings = membership.settings;
   if (!settings.has_default_timeout || !epoch.has_loop_signal(LoopSignal::kSupervised)) return kNever;
-  return settings.has_automatic_takeover(relocation) ? kShortSuspicionTimeoutNs : kDefaultDeadlineNs;
+  const Nanoseconds timeout_ns = compute_min_suspicion_timeout(membership.hosts.size());
+  return settings.has_automatic_takeover(relocation) ? timeout_ns : std::max(timeout_ns, kDefaultDeadlineNs);
 }
 
 void fail_epoch(Nanoseconds now, EpochDriver& epoch, Nanoseconds elapsed_ns, std::string_view event, int index) {
@@ -32,7 +32,7 @@ void fail_epoch(Nanoseconds now, EpochDriver& epoch, Nanoseconds elapsed_ns, std
 
 std::vector<OverdueHost> supervise_epoch(Nanoseconds now, EpochDriver& epoch, const Membership& membership,
                                          Relocation relocation) {
-  const Nanoseconds timeout_ns = get_suspicion_timeout(epoch, membership.settings, relocation);
+  const Nanoseconds timeout_ns = get_suspicion_timeout(epoch, membership, relocation);
   FailureDetector& detector = epoch.get_detector();
   detector.set_suspicion_timeout(now, timeout_ns);
   if (timeout_ns == kNever) return {};

@@ -15,7 +15,6 @@ namespace {
 
 constexpr Nanoseconds kMaxStartDelayNs = 50 * kMillisecondNs;
 constexpr Nanoseconds kMaxSchedulingDelayNs = 2 * kMillisecondNs;
-constexpr Nanoseconds kCallDeadlineNs = 1440 * kMillisecondNs;  // Of a timeout of 2 s.
 constexpr Nanoseconds kGracePeriodNs = 25 * kSecondNs;
 constexpr Nanoseconds kReportTimeoutNs = 250 * kMillisecondNs;
 constexpr int kCoreCount = 2;
@@ -312,7 +311,7 @@ void SimulatedHost::print_warning(const std::string& message) { job_.trace_event
 void SimulatedHost::set_phase(int rank, RankPhase phase) {
   if (ranks_.at(rank).phase == RankPhase::kKilled) return;
   Nanoseconds delay_ns = job_.draw_below(phase == RankPhase::kStarting ? kMaxStartDelayNs : kMaxSchedulingDelayNs);
-  if (phase == RankPhase::kStepping) delay_ns = kCallDeadlineNs;
+  if (phase == RankPhase::kStepping) delay_ns = job_.get_program().call_deadline_ns;
   if (phase == RankPhase::kAttaching || phase == RankPhase::kComputing) delay_ns = kNever;
   ranks_.at(rank).phase = phase;
   ranks_.at(rank).wake_time = add_duration(job_.get_time(), delay_ns);

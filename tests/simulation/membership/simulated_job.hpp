@@ -26,6 +26,7 @@ struct ProgramModel {
   bool has_sigterm_handler = true;  // It exits at once. Without one, the supervisor first waits for a poll.
   Relocation relocation = Relocation::kUnknown;  // Each rank reports it when it connects.
   bool is_in_stage = false;                      // With is_step_loop.
+  Nanoseconds call_deadline_ns = kDefaultDeadlineNs;
 };
 
 class SimulatedJob : public ControlNetwork {

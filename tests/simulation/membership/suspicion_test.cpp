@@ -146,6 +146,40 @@ TEST_P(EarlySuspicion, AnExplicitTakeoverDelayIsAwaited) {
 
 INSTANTIATE_TEST_SUITE_P(HostCounts, EarlySuspicion, testing::Values(3, 8, 64), testing::PrintToStringParamName());
 
+class LargeJobSuspicion : public EarlySuspicion {
+ protected:
+  // As in the product, no call reaches its deadline before a host is suspected.
+  void SetUp() override {
+    job_ = std::make_unique<SimulatedJob>(make_default_settings(), kCloudNetwork);
+    job_->set_program({.is_step_loop = true, .call_deadline_ns = kSupervisedTimeoutNs});
+    job_->start_all_hosts();
+    ASSERT_TRUE(job_->run_until_step());
+    job_->run_for(kSecondNs);
+  }
+};
+
+// As when all hosts begin to send to each other.
+TEST_P(LargeJobSuspicion, ASuddenSilenceOfManyHostsEndsNoEpoch) {
+  std::set<std::uint16_t> side;
+  for (int host_id = 0; host_id < GetParam(); host_id += 20) side.insert(SimulatedJob::get_port(host_id));
+  partition_ports(*job_, side);
+  job_->run_for(1500 * kMillisecondNs);
+  job_->set_partition(nullptr);
+  job_->run_for(kSecondNs);
+  EXPECT_EQ(get_epoch_count(), 1);
+}
+
+TEST_P(LargeJobSuspicion, OnlyTheLostHostsLoseTheirRanksIfAnotherIsSilentInTheRecovery) {
+  for (int host_id = 10; host_id <= 100; host_id += 10) job_->kill_host(SimulatedJob::get_port(host_id));
+  const Nanoseconds timeout_ns = compute_min_suspicion_timeout(GetParam());
+  job_->run_for(timeout_ns - 100 * kMillisecondNs);
+  job_->pause_agent(SimulatedJob::get_port(205), timeout_ns - 100 * kMillisecondNs);
+  EXPECT_TRUE(job_->run_until_step(3 * timeout_ns));
+  EXPECT_EQ(get_host_count(), GetParam() - 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, LargeJobSuspicion, testing::Values(384), testing::PrintToStringParamName());
+
 TEST(FalseSuspicion, SeededFaultsViolateNoProperty) {
   for (std::uint64_t seed = kFirstSupervisedSeed; seed < kFirstSupervisedSeed + 40; ++seed) {
     ASSERT_NO_THROW(run_fault_scenario(seed, 0, false, /*has_stages=*/seed % 2 == 0)) << "seed " << seed;

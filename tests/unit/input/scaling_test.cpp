@@ -12,6 +12,7 @@
 #include "harness/subprocess.hpp"
 #include "input/block_loader.hpp"
 #include "input/copy_client.hpp"
+#include "input/keepalive_sender.hpp"
 #include "rankscan/rankscan.hpp"
 #include "system/process_info.hpp"
 #include "transport/keys.hpp"
@@ -39,6 +40,38 @@ TEST(Scaling, ALeaderKeepsItsConnectionsToAllHosts) {
   for (const ServerAddress& address : addresses) client.send_request(address, 0, {}, {});
   for (const FileDescriptor& listener : listeners) ::shutdown(listener.get(), SHUT_RDWR);
   for (const ServerAddress& address : addresses) EXPECT_NO_THROW(client.send_request(address, 0, {}, {}));
+}
+
+// The servers accept no connection after the first request, so the later ones prove that the first one stays open.
+TEST(Scaling, ALeaderOfALargeJobConnectsToAllOtherHostsAndKeepsTheConnectionsInUse) {
+  constexpr std::size_t kHostCount = KeepaliveSender::kMaxSmallJobHostCount + 3;
+  constexpr std::size_t kOwnIndex = 5;
+  raise_descriptor_limit(16 * kHostCount, "the test's servers");
+  std::mutex mutex;
+  std::condition_variable request_counted;
+  std::vector<int> request_counts(kHostCount);
+  std::deque<FileDescriptor> listeners;
+  std::deque<transport::RequestServer> servers;
+  const auto layout = std::make_shared<HostLayout>(HostLayout{.own_index = kOwnIndex});
+  for (std::size_t host = 0; host < kHostCount; ++host) {
+    FileDescriptor listener = transport::listen_for_streams(transport::get_loopback_address());
+    layout->leaders.push_back({.server = {transport::get_bound_address(listener.get()), transport::generate_key()}});
+    const int descriptor = listeners.emplace_back(::dup(listener.get())).get();
+    servers.emplace_back(std::move(listener), layout->leaders.back().server.key, [&, host, descriptor](Bytes) {
+      ::shutdown(descriptor, SHUT_RDWR);
+      const std::scoped_lock lock(mutex);
+      ++request_counts[host];
+      request_counted.notify_one();
+      return std::vector<std::byte>();
+    });
+  }
+  const KeepaliveSender sender(layout, std::make_shared<CopyClient>(), std::chrono::milliseconds(1),
+                               std::chrono::milliseconds(50));
+  std::unique_lock lock(mutex);
+  EXPECT_TRUE(request_counted.wait_for(lock, std::chrono::seconds(60), [&] {
+    return std::ranges::count_if(request_counts, [](int count) { return count >= 3; }) == kHostCount - 1;
+  }));
+  EXPECT_EQ(request_counts[kOwnIndex], 0);
 }
 
 TEST(Scaling, OnlyALargeJobRaisesTheLimitOfDescriptors) {
