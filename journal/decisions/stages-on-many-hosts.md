@@ -6,7 +6,7 @@ one core than on 64 of two, without a recovery? What do the first packets to 499
 1,000 hosts, two on each machine, finish, also with ten lost hosts and a partition? A thousand launchers do not fit the
 memory of the one machine that the other work shares.
 
-## The answer: both targets are missed
+## The first answer: both targets are missed
 One run each, without `--verify`, on 500 new machines of one core. The borrowed time allowed no second run, and none with faults.
 
 | Night | Result |
@@ -73,3 +73,30 @@ The search for a slow task to repeat still visits all running tasks, and each ho
 ## The second question for the cluster
 With connections that open gradually and a suspicion timeout that grows with the host count, do 500 machines finish
 without a recovery? Do 1,000 hosts finish, also with ten lost hosts and a partition? Only a real tunnel has the cost of a first packet.
+
+| Change | Reason |
+|---|---|
+| Beyond 64 hosts, a leader opens 50 connections a second from its first election on, and uses each every 20 s | No stage then begins with the first packet to every peer |
+| The least suspicion timeout is 0.44 s for each 64 hosts, and at most 8 s. The automatic takeover delay is no shorter | All hosts may send to one at once, and no earlier delay predicts that. A silent loss is noticed later: after 6.8 s on 1,000 hosts |
+| In a stage without a data set, a host waits in the request that reports its last task | One request less for each host and stage |
+
+## The second answer: no false timeout, but the targets are still missed
+One run each on 500 new machines of one core, with all three changes, so none was measured by itself. **Both runs reached their time limits in the export or just after it,
+so no books were compared.** The borrowed time allowed no second run. Times are those of the progress lines.
+
+| Night | Result |
+|---|---|
+| 500 hosts, with `--verify`, stopped after 120 s | No heartbeat timeout. Two recoveries in the pack: six healthy hosts were evicted as slow, and got their ranks back. The pack began at 26 s, the steps ran from 51 to 76 s, and the verification until about 114 s. Its last 4% took about 17 s |
+| 1,000 hosts, without `--verify`, stopped after 260 s | No heartbeat timeout without a fault. One recovery in the pack evicted three healthy hosts as slow. The pack ran from 51 to about 92 s. Ten hosts were killed at 96 s, and ten others were cut off for 15 s at about 128 s. The job waited for partitions whose copies were on those, took the hosts back, and had saved all steps at 245 s. Its export was at 45% |
+
+**The pack at 4%.** No log of that run was kept, so its cause is not proven, and a reading of the code found no deadlock. The pack's first progress line was 4% in this run too, and 64% five
+seconds later. Most likely each attempt began with the burst that ended it.
+
+What remains:
+- **Healthy hosts are evicted in the pack**, as "busy" for 94 to 100% of the time. In a stage only a late agent counts as busy, and only the CPU time of the leader's process excuses it. The tunnel, which took half of
+  each core in the first run's pack, is another process. `KnownIssueSlowHost.ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers` shows that. No fix was tried. On 1,000 hosts, one machine was also evicted for its round trips.
+- **The coordinator limits the short stages and the export.** In the first run, host 0 had no idle time in most seconds of the survey, the parse and the export, and about half of its core was network time. Each task
+  costs it a request, and each host two or three more in each stage. On 1,000 hosts it twice left a request unanswered for 10 s. Relaying the requests through a tree was not tried.
+- The closing stage has two stages with a task for each host. In its last five seconds each host also sends 5 MB, for an unknown reason.
+
+`LargeJobSuspicion.*` and `Scaling.ALeaderOfALargeJobConnectsToAllOtherHostsAndKeepsTheConnectionsInUse` test the first two changes.

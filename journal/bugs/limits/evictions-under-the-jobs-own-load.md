@@ -43,6 +43,6 @@ checks the measures.
 
 ## What remains
 The steps still judge round trips by the peers' idle time and the loop's measured rate, without the bytes of the output's copies.
-On 500 machines the start of the pack still silences healthy hosts; see [stages on many hosts](../../decisions/stages-on-many-hosts.md).
+On 500 machines the pack still evicts healthy hosts whose agents wait behind a tunnel; see [stages on many hosts](../../decisions/stages-on-many-hosts.md).
 Other programs' load is still a fault: 300 emulated hosts on cores that other work filled (a load average of 185 on 32) had 7 recoveries, after silences of
 0.4 to 2 s.

@@ -1,5 +1,6 @@
 // Evictions of slow hosts and the return of ranks, in whole simulated jobs. All times are simulated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "timed_job.hpp"
 
@@ -115,6 +116,12 @@ TEST(SlowHost, AStageEvictsAHostThatDeliversLittle) {
   EXPECT_FALSE(keeps_ranks_in_stage({.link_mib_s = 10}));
   EXPECT_FALSE(keeps_ranks_in_stage({.link_mib_s = 20}));
   EXPECT_FALSE(keeps_ranks_in_stage({.cpu_percent = 10, .is_agent_late = true}));
+}
+
+// A tunnel that carries the stage's traffic delays the agent, but its CPU time is not that of the leader's process.
+TEST(KnownIssueSlowHost, ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers) {
+  const bool keeps_ranks = keeps_ranks_in_stage({.is_agent_late = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_ranks), "keeps_ranks");
 }
 
 TEST(SlowHost, OneLongStepEvictsNobody) {
