@@ -98,7 +98,10 @@ std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState
   for (const auto& [book, history] : load_input_history(metadata).books) {
     BookRow& row = rows[renumbering_.renumber_book(book)];
     merge_book_history(row, history);
-    if (is_of_release_0_4(metadata) && history.last_event_hash != 0) assume_final_settlement(row);
+    if (!is_of_release_0_4(metadata) || history.last_event_hash == 0) continue;
+    // Such input states no more than that release's closing file, so the next night must read both alike.
+    assume_final_settlement(row);
+    row.last_trade_hash = kUnknownTradeHash;
   }
   return rows;
 }

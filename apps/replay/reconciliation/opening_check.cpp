@@ -188,7 +188,8 @@ class OpeningChecker {
       refuse_row(source, message +
                              ". Release 0.4.0 has not recorded fee settlements, so any event that it has closed may be "
                              "one. If none has followed that trade, add the column last_trade, with the value unknown, "
-                             "to the closing file of that release, and continue from that file");
+                             "to the closing file of that release, or empty last_position_time in a file that has that "
+                             "column, and continue from that file");
     }
     if (earlier.last_position_event_time == kUnknownHistoryMark) {
       refuse_row(source, fmt::format("the reversal of a trade in {} may follow a split, dividend, financing event, "

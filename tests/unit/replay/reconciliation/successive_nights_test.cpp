@@ -311,6 +311,14 @@ TEST(SuccessiveNights, AReversalDoesNotCrossASettlementThatAnEarlierReleaseHasCo
   EXPECT_EQ(get_first_position(replay_legacy_conversion(opening, {reversal})), 0);
 }
 
+// That release has not recorded its reversals, so an empty list proves nothing.
+TEST(SuccessiveNights, AReversalThatAnEarlierReleaseHasConvertedIsNotRepeated) {
+  const std::string reversal = "1,R,@13 10:00,@13 10:00,A,buy,10,50";
+  const std::string opening = replay_rows("", {"1,N,@13 10:00,,A,buy,10,50", "2,N,@13 11:00,,A,buy,7,50"});
+  expect_refused_rows(replay_legacy_conversion(opening, {"3,N,@14 10:00,,A,buy,100,50", reversal}), {reversal},
+                      "already ends with");
+}
+
 TEST(SuccessiveNights, ATradeIsNotReversedAgainByTheKeyOfItsCorrection) {
   Schema schema = kSchema;
   schema.declare_column("ref", Role::kReference);
