@@ -264,6 +264,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A formula after a semicolon](bugs/input/formula-after-semicolon.md)
 - [A keyed night under `--date` sent all its events again](bugs/input/check-of-events-over-the-network.md)
 - [A name in an earlier closing file opened a second book](bugs/input/names-in-earlier-closing-files.md)
+- [A night that release 0.4.0 had converted hid its reversals from the next night](bugs/input/resumed-night-hid-its-reversals.md)
 - [A placeholder hid a multiplier or an account](bugs/input/placeholder-in-a-trade.md)
 - [A repeated cancellation missed the copy of its trade](bugs/input/repeated-cancellation-missed-its-trade.md)
 - [A repeated identifier with an exponent counted twice](bugs/input/identifier-with-exponent.md)

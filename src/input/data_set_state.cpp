@@ -111,6 +111,7 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
     const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory);
     CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
     report.directory = files->get_path();
+    report.has_read_all_files = catalog->get_fault().empty();
     if (record) {
       report.complete =
           list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));

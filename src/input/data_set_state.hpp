@@ -40,15 +40,16 @@ struct CopyReport {
   std::vector<PartitionRange> damaged{};
   std::uint64_t directory_inode = 0;
   std::string directory{};
+  bool has_read_all_files = false;
 
   [[nodiscard]] HostCopies get_copies() const {
     return {
-        server,   make_partition_set(held), make_partition_set(complete), make_partition_set(damaged), directory_inode,
-        directory};
+        server,    make_partition_set(held), make_partition_set(complete), make_partition_set(damaged), directory_inode,
+        directory, has_read_all_files};
   }
   static auto get_fields(auto& self) {
     return std::tie(self.set_id, self.server, self.held, self.complete, self.recomputable_partition_count, self.damaged,
-                    self.directory_inode, self.directory);
+                    self.directory_inode, self.directory, self.has_read_all_files);
   }
 };
 

@@ -18,15 +18,20 @@ constexpr Nanoseconds kMaxFurtherCopyTimeNs = 8'000'000'000;
 
 using SetList = std::vector<std::shared_ptr<DataSetState>>;
 
-// True if a draining host may have a partition that no other host has. A restarted leader may not know of the set.
-bool needs_draining_hosts(const SetPlacement& placement, std::uint64_t partition_count) {
+// True if a draining host may have a partition that no other host has. A restarted leader may not know of the set,
+// and a read error may pass. A recomputable set need not wait for that.
+bool needs_draining_hosts(const DataSetState& set) {
+  const std::shared_ptr<const SetPlacement> placement_owner = set.get_remote()->get_placement();
+  const SetPlacement& placement = *placement_owner;
   PartitionSet draining;
   PartitionSet remaining;
   for (std::size_t host = 0; host < placement.copies.size(); ++host) {
     const HostCopies& copies = placement.copies[host];
     const bool is_draining = placement.layout->leaders[host].is_draining;
     (is_draining ? draining : remaining).insert(copies.complete);
-    if (is_draining && copies.server.address.port == 0) draining.insert({0, partition_count});
+    const bool has_error = !copies.has_read_all_files || !copies.damaged.get_ranges().empty();
+    if (is_draining && (copies.server.address.port == 0 || (has_error && !set.get_options().is_recomputable)))
+      draining.insert({0, set.get_record()->definition.partition_count});
   }
   return !subtract_partitions(draining, remaining).get_ranges().empty();
 }
@@ -96,9 +101,8 @@ class DrainCheck {
 
   bool locate_only_copies(const LeaderContext& context) {
     network_->locate_copies(context, sets_);
-    return context.group.is_true_anywhere(std::ranges::any_of(sets_, [](const std::shared_ptr<DataSetState>& set) {
-      return needs_draining_hosts(*set->get_remote()->get_placement(), set->get_record()->definition.partition_count);
-    }));
+    return context.group.is_true_anywhere(std::ranges::any_of(
+        sets_, [](const std::shared_ptr<DataSetState>& set) { return needs_draining_hosts(*set); }));
   }
 
   bool hand_over_only_copies() {

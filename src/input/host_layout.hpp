@@ -63,6 +63,7 @@ struct HostCopies {
   PartitionSet damaged{};             // Those that only its damaged pieces would complete.
   std::uint64_t directory_inode = 0;  // 0 if the directory is absent.
   std::string directory{};            // Empty if the host's leader does not know it.
+  bool has_read_all_files = false;    // Otherwise the host may have further partitions.
 };
 
 struct SetPlacement {

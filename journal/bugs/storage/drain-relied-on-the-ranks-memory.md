@@ -58,3 +58,6 @@ host had left, so that host rightly exited with 0. The test's job now runs until
 ## An unreadable record
 A reviewer saw that a host only warned if it could not read the commit record of a set that all ranks had forgotten. If no other host had the record either, the drain gave 143, although the error may pass.
 The job now stops instead, as for any only copy that cannot be handed over (`DrainAfterRestart.AForgottenSetWhoseRecordIsUnreadablePreventsARelease`).
+
+That fix was too narrow. A model tester made only the draining host's directory unreadable: the host then seemed to have no partition, and drained with the only copy. A host's report now says whether it has read all
+its files. If not, it counts as having every partition of a set that cannot be recomputed (`DrainWithReadError.*`).

@@ -33,6 +33,7 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 | An output directory is removed during a loop | Copies refill it, but it gets no manifest | `Resume.AJobContinuesItsOwnDirectoryThatHasLostItsManifest` |
 | All hosts of a finished loop's output reboot | A rebooted host no longer counts as a holder | `ReturnedHost.OutputSurvivesARebootOfAllItsHosts` |
 | The only copy of a part is removed in the export | The stage's error ends the job before the loop checks its output again | `RemovalInTheExport.TheOnlyCopyOfAPartIsRecomputed` |
+| A returned host drains with an only copy | Nothing gives a draining host ranks, or stops the job for it | `DrainOfReturnedHost.ItsOnlyCopyIsHandedOver` |
 | An export directory is removed in its stage | Only the publication and the audit expect that | `RemovalInTheExport.TheExportDirectoryIsCreatedAgain` |
 | Two jobs with `--nodes` in one directory | Only a job with one launcher knows which events are newer than its start | `ConcurrentReplay.AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob` |
 | A shared closing file, and two releases' conversions | Their books have other bytes | `Resume.HostsWithTheConversionsOfTwoReleasesShareAClosingFile` |
@@ -50,15 +51,16 @@ Model testers and reviewers found these in release 0.4.0. Each test fails for th
 
 | Bug | What the test counts | Test |
 |---|---|---|
+| S11: evictions in the pack on 500 machines | In the simulator, a late agent counts as paused although its host delivers as much as its peers | `SlowHost.ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers` |
 | Many amendments of one trade | The peak memory against the input's size | `ResourceUse.TheAmendmentsOfOneTradeAreNotHeldInMemory` |
 
 ## Without a test
 
 | Bug | Why |
 |---|---|
-| S11, J12: false timeouts on 500 machines, and no night on 1,000 | They were seen only on real machines, whose first packets to a new peer are late |
+| J12: the coordinator is saturated, and no night has finished on 1,000 hosts | The cost is a rate, and was seen only on real machines |
 | `rankscan status` blames the waiting ranks while the job waits for a spare | A warning names the spare. No test was written |
-| A late host can get more ranks than its memory allows | No test was written |
+| A late host can get more ranks than its memory allows, or inherit more than its `ulimit` does | No test was written |
 | J30: a program under a script outlives its agent's socket | It was never observed |
 | Hundreds of first nonblocking MPI calls exceed `ulimit -n` | A thread completes calls and frees their descriptors meanwhile. A test with 128 calls under a limit of 128 did not fail once in about 55 runs |
 | The three faults that were seen once | Nobody has reproduced them |

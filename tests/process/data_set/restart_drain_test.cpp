@@ -75,6 +75,11 @@ class DrainAfterRestart : public DataSetJob {
     wait_for_job(0);
   }
 
+  void make_directory_unreadable(int host) const {
+    std::filesystem::rename(get_directory(host), get_directory(host) += "-moved");
+    std::filesystem::create_directory_symlink(get_directory(host), get_directory(host));  // Opening it gives ELOOP.
+  }
+
   void expect_unreleased_drain(int host) {
     const ProcessResult result = drain_host(host);
     EXPECT_EQ(result.exit_status, 1) << "the host may have the only copy of the job's input";
@@ -108,13 +113,24 @@ TEST_F(DrainAfterRestart, ASetThatAllRanksHaveForgottenIsHandedOver) {
 TEST_F(DrainAfterRestart, AForgottenSetWhoseRecordIsUnreadablePreventsARelease) {
   ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
   for (int host = 0; host < kHostCount; ++host) ASSERT_NO_FATAL_FAILURE(restart_ranks(host));
-  for (int host = 0; host < kHostCount; ++host) {
-    std::filesystem::rename(get_directory(host), get_directory(host) += "-moved");
-    std::filesystem::create_directory_symlink(get_directory(host), get_directory(host));  // Opening it gives ELOOP.
-  }
+  for (int host = 0; host < kHostCount; ++host) make_directory_unreadable(host);
   create_file("stages");
   wait_for_runs("stage", 1);
   expect_unreleased_drain(2);
+}
+
+using DrainWithReadError = DrainAfterRestart;
+
+TEST_F(DrainWithReadError, AHostThatCannotReadItsOnlyCopyIsNotReleased) {
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "stage"));
+  make_directory_unreadable(2);
+  expect_unreleased_drain(2);
+}
+
+TEST_F(DrainWithReadError, AHostIsReleasedIfTheOthersHaveAllPartitions) {
+  ASSERT_NO_FATAL_FAILURE(start_iterations(2, "stage"));
+  make_directory_unreadable(2);
+  finish_without_host(2);
 }
 
 TEST_F(DrainAfterRestart, ALaterSetDoesNotHideOneThatAllRanksHaveForgotten) {
