@@ -160,6 +160,14 @@ std::optional<std::string> ExportDirectory::read_plan(std::uint64_t plan_id) con
   return read_text(get_plan_path(plan_id));
 }
 
+bool ExportDirectory::has_unrecorded_file() const {
+  std::error_code error;
+  return std::ranges::any_of(fs::directory_iterator(path_, error), [this](const fs::directory_entry& entry) {
+    const std::optional<std::uint64_t> plan_id = parse_plan_id(entry.path().filename());
+    return plan_id && !fs::exists(get_plan_path(*plan_id));
+  });
+}
+
 fs::path ExportDirectory::create_probe(std::uint64_t process_token) const {
   fs::path path = staging_path_ / fmt::format("{}{:016x}", kProbePrefix, process_token);
   if (!fs::exists(path)) std::ignore = File::create_new(path);

@@ -48,6 +48,8 @@ class ExportDirectory {
   // It precedes the first file of the plan, and an empty `content` replaces no earlier record.
   void record_plan(std::uint64_t plan_id, std::string_view content) const;
   [[nodiscard]] std::optional<std::string> read_plan(std::uint64_t plan_id) const;
+  // Whether a data file's plan has no record. False if the directory cannot be listed.
+  [[nodiscard]] bool has_unrecorded_file() const;
 
   // Only a process that shares this directory sees the probe, because no copy has this job's staging directory.
   // Returns its path.

@@ -31,11 +31,13 @@ StoredMarker read_stored_marker(const fs::path& path) {
   return parse_marker(ExportDirectory(path, 0, 0).read_marker().value_or(""));
 }
 
-// Release 0.4.0 has recorded no plan, so only its own division by bytes keeps its committed files.
-FileGrid choose_grid(const ExportOptions& options) {
+// Release 0.4.0 has recorded no plan, so only its own division by bytes keeps or replaces its files.
+FileGrid choose_grid(const ExportOptions& options, const SavedOutput& output) {
   if (options.early_export == nullptr) return {};
   const StoredMarker marker = read_stored_marker(options.directory);
-  return marker.plan_id && !marker.export_id ? FileGrid() : options.early_export->get_grid();
+  const ExportDirectory directory(options.directory, compute_export_id(output, options.content, {}), 0);
+  const bool is_of_release_0_4 = marker.plan_id ? !marker.export_id : directory.has_unrecorded_file();
+  return is_of_release_0_4 ? FileGrid() : options.early_export->get_grid();
 }
 
 // The record of the plan that this host's marker belongs to, or an empty string.
@@ -91,8 +93,8 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
   const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
     try {
-      ExportPlan plan =
-          make_export_plan(saved, options.content, options.encoder_version, options.range_bytes, choose_grid(options));
+      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes,
+                                         choose_grid(options, saved));
       plan.attempt_number = options.attempt_number;
       return prefer_committed_plan(std::move(plan), options, saved);
     } catch (const Error& error) {

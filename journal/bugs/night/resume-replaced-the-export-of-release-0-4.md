@@ -15,3 +15,7 @@ the earlier files. The removal does not spare gathered copies. d9b79fb7 kept eve
 **Tests.** `ExportOfRelease04.*`, one for each cause. The earlier test of such exports used only `records --export`, which has no grid and rewrites no manifest.
 
 **Wrong guess.** The grid seemed to be the only cause, until a run of the real release still gave other names with that fix.
+
+## Without a marker
+The fix recognised that release only by its marker. A model tester killed it between the publication and the marker: the resume exited with 0 and a warning, and left 30 old files beside 24 new ones, so a query of `*.parquet` would
+have counted each record twice. A data file without a recorded plan now selects the old division too, whose names replace those files. The second `ExportOfRelease04` test covers both cases.

@@ -155,12 +155,22 @@ TEST_F(ExportOfRelease04, AResumeKeepsItsFilesAlthoughTheRunIsLargeEnoughForEarl
   nlohmann::json marker = nlohmann::json::parse(read_file(marker_path));
   for (const char* const name : {"export_id", "content_hash", "marker_xxh3"}) marker.erase(name);
   std::ofstream(marker_path) << marker;
-  for (const fs::path& path : fs::directory_iterator(get_path(0, "export/.rankscan-export"))) {
-    if (path.filename() != "id") fs::remove_all(path);
-  }
+  const auto remove_plan_records = [&] {
+    for (const fs::path& path : fs::directory_iterator(get_path(0, "export/.rankscan-export"))) {
+      if (path.filename() != "id") fs::remove_all(path);
+    }
+  };
 
-  ASSERT_EQ(run_on_machine(replay + export_options).exit_status, 0);
-  EXPECT_EQ(nlohmann::json::parse(read_file(marker_path))["files"], marker["files"]);
+  const auto expect_same_files = [&] {
+    ASSERT_EQ(run_on_machine(replay + export_options).exit_status, 0);
+    EXPECT_EQ(nlohmann::json::parse(read_file(marker_path))["files"], marker["files"]);
+  };
+  remove_plan_records();
+  expect_same_files();
+  // If it was killed before its marker, another plan would leave its files beside the new ones.
+  remove_plan_records();
+  fs::remove(marker_path);
+  expect_same_files();
 }
 
 }  // namespace
