@@ -196,10 +196,11 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(run_replay("-n 2 --fee-bps 1.5",
                        {"--trades", get_stored_path("0.4.0/trades.bin"), "--closing", closing_path})["digest"],
             "7db38848d3dbd5a1");
-  // That release has neither the column last_trade nor reversals, and its conversion has stored nothing for them.
+  // That release has neither the column last_trade nor reversals, so the last trade of each book is unknown.
   const std::string stored_text = read_file(get_stored_path("0.4.0/closing.csv"));
-  const std::string expected_text = std::regex_replace(std::regex_replace(stored_text, std::regex(",3\n"), ",,,3\n"),
-                                                       std::regex("book_count"), "last_trade,reversals,book_count");
+  const std::string expected_text =
+      std::regex_replace(std::regex_replace(stored_text, std::regex(",3\n"), ",unknown,,3\n"), std::regex("book_count"),
+                         "last_trade,reversals,book_count");
   EXPECT_EQ(read_file(closing_path), expected_text);
 
   const std::filesystem::path holiday_path = directory.get_path() / "holiday.csv";
@@ -207,7 +208,7 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   std::ofstream(closing_path) << stored_text;
   run_replay("-n 1",
              {"--trades", holiday_path, "--opening", get_stored_path("0.4.0/closing.csv"), "--closing", closing_path});
-  EXPECT_EQ(read_file(closing_path), std::regex_replace(expected_text, std::regex(",,,3\n"), ",unknown,,3\n"));
+  EXPECT_EQ(read_file(closing_path), expected_text);
 }
 
 // Replays `input` into `directory`/output, and returns the only file of the export.
