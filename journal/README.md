@@ -607,6 +607,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
 - [A drain relied on what the ranks remembered](bugs/storage/drain-relied-on-the-ranks-memory.md)
 - [A drain stopped the job although a host without ranks had the copies](bugs/storage/drain-beside-a-returned-host.md)
+- [A refused drain exited with 1 and no message](bugs/storage/refused-drain-without-a-message.md)
 - [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
 - [A file for each of a million partitions](bugs/storage/a-file-for-each-partition.md)
 - [A job completed without a finished loop's output if no recovery followed the fault](bugs/storage/output-lost-without-a-recovery.md)
