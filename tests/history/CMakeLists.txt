@@ -9,6 +9,10 @@ foreach(recorder IN ITEMS history_recorder history_loop_recorder history_dense_r
   add_dependencies(${recorder} rankscan_cli)
 endforeach()
 
+add_executable(inject_disk_fault inject_disk_fault.cpp)
+target_include_directories(inject_disk_fault PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(inject_disk_fault PRIVATE rankscan_core)
+
 find_program(RANKSCAN_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME history.checker
          COMMAND ${RANKSCAN_TEST_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})

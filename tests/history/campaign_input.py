@@ -154,6 +154,14 @@ def sum_csv_rows(paths: list[Path]) -> tuple[int, int]:
     return len(checksums), sum(checksums)
 
 
+def sum_parquet_rows(paths: list[Path]) -> tuple[int, int]:
+    script = ("import duckdb, sys; print(*duckdb.connect(config={'threads': 1}).execute('SELECT count(*), "
+              "sum(hash(record)) FROM read_parquet(?) record', [sys.argv[1:]]).fetchone())")
+    # DuckDB may print a progress bar first.
+    row_count, checksum = map(int, run_command(ARROW_PYTHON, "-c", script, *paths).split()[-2:])
+    return row_count, checksum
+
+
 class NightInput(ReplayInput):
     """Compressed CSV files, each on two hosts. The job also verifies, exports and writes the closing books."""
 
@@ -171,7 +179,7 @@ class NightInput(ReplayInput):
         self._export_rows = self._sum_rows(list((self._directory / "export").glob("part-*")))
 
     def _sum_rows(self, paths: list[Path]) -> tuple[int, int]:
-        return sum_csv_rows(paths)
+        return sum_csv_rows(paths) if self.EXPORT_FORMAT == "csv" else sum_parquet_rows(paths)
 
     def _list_file_options(self) -> list[str]:
         return ["--trades", *(f"{INPUT_NAME}/{self.FILE_NAME.format(index)}" for index in range(self.FILE_COUNT)),
@@ -301,10 +309,3 @@ class SlowHostInput(NightInput):
     FILE_COUNT = 64
     ROWS_PER_FILE = 50_000
     EXPORT_FORMAT = "parquet"
-
-    def _sum_rows(self, paths: list[Path]) -> tuple[int, int]:
-        script = ("import duckdb, sys; print(*duckdb.connect(config={'threads': 1}).execute('SELECT count(*), "
-                  "sum(hash(record)) FROM read_parquet(?) record', [sys.argv[1:]]).fetchone())")
-        # DuckDB may print a progress bar first.
-        row_count, checksum = map(int, run_command(ARROW_PYTHON, "-c", script, *paths).split()[-2:])
-        return row_count, checksum

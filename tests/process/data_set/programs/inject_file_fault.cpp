@@ -14,7 +14,6 @@
 #include <climits>
 #include <csignal>
 #include <cstdio>
-#include <fstream>
 #include <map>
 
 #include "process/harness/process_tree.hpp"
@@ -42,9 +41,7 @@ std::string read_path(const InterceptedCall& call) {
   std::error_code error;
   if (index == kDescriptor) return std::filesystem::read_symlink(call.get_descriptor_link(), error);
   if (call.request.data.nr == SYS_openat && (call.request.data.args[2] & O_CREAT) == 0) return {};
-  std::string path;
-  std::ifstream memory("/proc/" + std::to_string(call.request.pid) + "/mem");
-  std::getline(memory.seekg(static_cast<std::streamoff>(call.request.data.args[index])), path, '\0');
+  const std::string path = call.read_text_argument(index);
   return index == 0 || path.starts_with('/')
              ? path
              : (std::filesystem::read_symlink(call.get_descriptor_link(), error) / path).native();

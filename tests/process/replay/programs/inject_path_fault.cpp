@@ -11,9 +11,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <map>
 #include <optional>
 
@@ -37,20 +35,10 @@ const std::map<std::string, SystemCall> kSystemCalls {
 #endif
 };
 
-std::string read_command_line(const InterceptedCall& call) {
-  std::string text;
-  std::getline(std::ifstream("/proc/" + std::to_string(call.request.pid) + "/cmdline"), text);
-  std::ranges::replace(text, '\0', ' ');
-  return text;
-}
-
 std::string read_path(const InterceptedCall& call, const SystemCall& system_call) {
   std::error_code closed_file_error;
   if (!system_call.path_index) return std::filesystem::read_symlink(call.get_descriptor_link(), closed_file_error);
-  std::string path;
-  std::ifstream memory("/proc/" + std::to_string(call.request.pid) + "/mem");
-  std::getline(memory.seekg(static_cast<std::streamoff>(call.request.data.args[*system_call.path_index])), path, '\0');
-  return path;
+  return call.read_text_argument(*system_call.path_index);
 }
 
 void continue_after_removal(const InterceptedCall& call, const char* marker_path) {
@@ -71,7 +59,8 @@ int main(int argument_count, char** arguments) {
   rankscan::test::run_intercepted(system_call.number, arguments + 6, [&](const InterceptedCall& call) {
     if (is_enabled == false) return call.continue_call();
     const std::string path = read_path(call, system_call);
-    if (path.find(arguments[4]) == std::string::npos || read_command_line(call).find(arguments[3]) == std::string::npos)
+    if (path.find(arguments[4]) == std::string::npos ||
+        call.read_command_line().find(arguments[3]) == std::string::npos)
       return call.continue_call();
     if (!is_enabled) is_enabled = ::mknod(marker_path, S_IFREG | S_IRUSR, 0) == 0;
     if (!*is_enabled) return call.continue_call();

@@ -9,10 +9,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
 #include <filesystem>
+#include <fstream>
 #include <functional>
 #include <string>
 #include <thread>
@@ -27,7 +29,21 @@ struct InterceptedCall {
 
   // The symbolic link to the file of the call's first argument.
   [[nodiscard]] std::filesystem::path get_descriptor_link() const {
-    return "/proc/" + std::to_string(request.pid) + "/fd/" + std::to_string(request.data.args[0]);
+    return get_process_directory() / "fd" / std::to_string(request.data.args[0]);
+  }
+  [[nodiscard]] std::filesystem::path get_process_directory() const { return "/proc/" + std::to_string(request.pid); }
+  // The caller's arguments, with spaces between them.
+  [[nodiscard]] std::string read_command_line() const {
+    std::string text;
+    std::getline(std::ifstream(get_process_directory() / "cmdline"), text);
+    std::ranges::replace(text, '\0', ' ');
+    return text;
+  }
+  [[nodiscard]] std::string read_text_argument(int index) const {
+    std::string text;
+    std::ifstream memory(get_process_directory() / "mem");
+    std::getline(memory.seekg(static_cast<std::streamoff>(request.data.args[index])), text, '\0');
+    return text;
   }
   void continue_call() const { send_response({.id = request.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE}); }
   void fail_call(int error) const { send_response({.id = request.id, .error = -error}); }
