@@ -39,7 +39,7 @@ int launch_program(const job::LaunchOptions& options, const std::vector<std::str
   const replay::LauncherExport launcher_export({.export_directory = directory});
   const int exit_status = launcher::run_launcher(options, arguments, make_summary_extensions(monitor.get_path()));
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
-  if (exit_status != EXIT_SUCCESS || !summary || monitor.get_progress().audited_marker_hash == summary->marker.hash) {
+  if (exit_status != EXIT_SUCCESS || !summary || monitor.get_progress().audit_id == summary->marker.get_audit_id()) {
     return exit_status;
   }
   try {

@@ -113,7 +113,7 @@ void export_records(const RecordsOptions& options) try {
   // Any rank's declaration may be the first of its host, and all write the same bytes.
   if (monitor) {
     const replay::MarkerSummary marker = replay::summarize_marker(summary);
-    monitor->on_export_audited(marker.hash);
+    monitor->on_export_audited(marker);
     monitor->write_summary({.marker = marker});
   }
   communicator.declare_job_complete();

@@ -1,7 +1,6 @@
 """The inputs of the replay campaign, each with the result of a verified replay on one rank."""
 
 import collections
-import filecmp
 import hashlib
 import json
 import shutil
@@ -222,12 +221,10 @@ class NightInput(ReplayInput):
         stored_files = {(path.name, path.stat().st_size) for path in paths}
         if stored_files != listed_files:
             return [f"the export's files differ from its marker: {sorted(stored_files ^ listed_files)[:3]}"]
-        paths_by_name = {path.name: path for path in paths}
-        if len(paths_by_name) != len(paths):  # The campaign gathers no files.
+        if len({path.name for path in paths}) != len(paths):  # The campaign gathers no files.
             return ["two hosts with ranks have an exported file of the same name"]
-        violations = [f"{path} is not a listed file"
-                      for directory in other_directories for path in (directory / "export").glob("part-*")
-                      if path.name not in paths_by_name or not filecmp.cmp(path, paths_by_name[path.name], False)]
+        violations = [f"{path} is on a host without ranks"
+                      for directory in other_directories for path in (directory / "export").glob("part-*")]
         has_all_rows = self._sum_rows(paths) == self._export_rows
         return violations + ([] if has_all_rows else ["the exported rows are wrong or repeated"])
 

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <algorithm>
 #include <sstream>
 
 #include "replay/export/export_marker.hpp"
@@ -19,10 +19,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// It has the file kIdName, the records of the plans and of the published files, and the staging directories.
+// It has the file kIdName, the records of the plans and of the published files, the receipts, and the staging
+// directories.
 constexpr std::string_view kStateName = ".rankscan-export";
 constexpr std::string_view kIdName = "id";
 constexpr std::string_view kStagingPrefix = "staging-";
+constexpr std::string_view kPlanPrefix = "plan-";
 constexpr std::string_view kProbePrefix = "probe-";
 
 void write_new_file(const fs::path& path, std::string_view text) {
@@ -31,20 +33,44 @@ void write_new_file(const fs::path& path, std::string_view text) {
   file.sync();
 }
 
-std::optional<std::string> read_text(const fs::path& path) {
-  std::ifstream file(path);
-  std::ostringstream text;
-  return file && text << file.rdbuf() ? std::optional(text.str()) : std::nullopt;
+// Returns nullopt if the file does not exist.
+std::optional<std::string> read_text(const fs::path& path) try {
+  const std::vector<std::byte> bytes = read_whole_file(path);
+  return std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+} catch (const std::system_error& error) {
+  if (!is_missing_file_error(error.code())) throw;
+  return std::nullopt;
+}
+
+// Returns nullopt if the file does not exist. It does not follow a symbolic link.
+std::optional<struct stat> read_attributes(const fs::path& path) {
+  if (struct stat attributes{}; ::lstat(path.c_str(), &attributes) == 0) return attributes;
+  const std::error_code error(errno, std::generic_category());
+  if (!is_missing_file_error(error)) throw fs::filesystem_error("cannot read the attributes", path, error);
+  return std::nullopt;
 }
 
 std::uint64_t read_export_id(const fs::path& directory) {
   const fs::path path = directory / kStateName / kIdName;
-  if (std::uint64_t export_id = 0; std::ifstream(path) >> std::hex >> export_id) return export_id;
+  if (std::uint64_t export_id = 0; std::istringstream(read_text(path).value_or("")) >> std::hex >> export_id)
+    return export_id;
   throw InputError(fmt::format("{} is missing or malformed; remove the export directory", path.string()));
 }
 
 // It also makes an NFS client drop its cached lookups of names that other hosts have changed.
 std::vector<fs::path> list_entries(const fs::path& path) { return {fs::directory_iterator(path), {}}; }
+
+// A missing directory has none.
+std::vector<fs::path> list_data_files(const fs::path& directory) {
+  if (!fs::exists(directory)) return {};
+  std::vector<fs::path> paths = list_entries(directory);
+  std::erase_if(paths, [](const fs::path& path) { return !parse_plan_id(path.filename()); });
+  return paths;
+}
+
+bool has_prefix(std::string_view prefix, const fs::path& entry) {
+  return entry.filename().native().starts_with(prefix);
+}
 
 bool is_ignored_entry(const fs::path& entry) {
   return entry.filename().native().starts_with('.') || entry.filename() == "lost+found";
@@ -52,8 +78,7 @@ bool is_ignored_entry(const fs::path& entry) {
 
 // Whether it has only the state of an export that no job is writing, as after `rm DIRECTORY/*`.
 bool is_emptied(const fs::path& directory) {
-  const auto is_staging = [](const fs::path& entry) { return entry.filename().native().starts_with(kStagingPrefix); };
-  return std::ranges::none_of(list_entries(directory / kStateName), is_staging) &&
+  return std::ranges::none_of(list_entries(directory / kStateName), std::bind_front(has_prefix, kStagingPrefix)) &&
          std::ranges::all_of(list_entries(directory), is_ignored_entry);
 }
 
@@ -97,6 +122,20 @@ void check_export_directory(const fs::path& path, bool allows_export) {
   }
 }
 
+std::optional<std::string> read_export_marker(const fs::path& path) { return read_text(path / kExportMarkerName); }
+
+bool has_unrecorded_file(const fs::path& path) {
+  const std::vector<fs::path> files = list_data_files(path);
+  if (files.empty() || !fs::exists(path / kStateName)) return !files.empty();
+  std::set<std::uint64_t> plan_ids;
+  for (const fs::path& entry : list_entries(path / kStateName)) {
+    const std::string name = entry.filename();
+    if (has_prefix(kPlanPrefix, entry)) plan_ids.insert(std::strtoull(&name[name.rfind('-') + 1], nullptr, 16));
+  }
+  return std::ranges::any_of(
+      files, [&](const fs::path& file) { return !plan_ids.contains(parse_plan_id(file.filename()).value()); });
+}
+
 ExportDirectory::ExportDirectory(fs::path path, std::uint64_t export_id, std::uint64_t job_id)
     : path_(std::move(path)),
       export_id_(export_id),
@@ -137,13 +176,14 @@ void ExportDirectory::open_staging_beside_other_files() const {
   }
   sync_ancestors(state_path / kIdName);
   check_export_id();
+  record_interrupted_plans();
   fs::create_directory(staging_path_);
   // Another export may have taken the directory while it counted as emptied.
   if (read_export_id(path_) != export_id_) throw_other_export(path_);
 }
 
 fs::path ExportDirectory::get_plan_path(std::uint64_t plan_id) const {
-  return path_ / kStateName / fmt::format("plan-{:016x}-{:016x}", export_id_, plan_id);
+  return path_ / kStateName / fmt::format("{}{:016x}-{:016x}", kPlanPrefix, export_id_, plan_id);
 }
 
 void ExportDirectory::record_plan(std::uint64_t plan_id, std::string_view content) const {
@@ -160,12 +200,24 @@ std::optional<std::string> ExportDirectory::read_plan(std::uint64_t plan_id) con
   return read_text(get_plan_path(plan_id));
 }
 
-bool ExportDirectory::has_unrecorded_file() const {
-  std::error_code error;
-  return std::ranges::any_of(fs::directory_iterator(path_, error), [this](const fs::directory_entry& entry) {
-    const std::optional<std::uint64_t> plan_id = parse_plan_id(entry.path().filename());
-    return plan_id && !fs::exists(get_plan_path(*plan_id));
-  });
+// Release 0.4.0 has recorded no plan, so only its marker names its files. A job that was killed before that has left
+// its staging directory, whose last change was the last publication, and had removed all other data files by then.
+void ExportDirectory::record_interrupted_plans() const {
+  const std::vector<fs::path> state_entries = list_entries(path_ / kStateName);
+  if (std::ranges::any_of(state_entries, std::bind_front(has_prefix, kPlanPrefix)) || read_marker()) return;
+  const auto to_pair = [](const timespec& time) { return std::pair(time.tv_sec, time.tv_nsec); };
+  const std::optional<struct stat> id_file = read_attributes(path_ / kStateName / kIdName);
+  for (const fs::path& entry : state_entries) {
+    const std::optional<struct stat> staging = read_attributes(entry);
+    if (!has_prefix(kStagingPrefix, entry) || entry == staging_path_ || !staging || !id_file) continue;
+    for (const fs::path& path : list_data_files(path_)) {
+      const std::optional<struct stat> file = read_attributes(path);
+      if (file && to_pair(file->st_mtim) >= to_pair(id_file->st_mtim) &&
+          to_pair(file->st_ctim) <= to_pair(staging->st_mtim)) {
+        std::ignore = File::open_for_writing(get_plan_path(parse_plan_id(path.filename()).value()));
+      }
+    }
+  }
 }
 
 fs::path ExportDirectory::create_probe(std::uint64_t process_token) const {
@@ -176,9 +228,9 @@ fs::path ExportDirectory::create_probe(std::uint64_t process_token) const {
 
 std::set<std::uint64_t> ExportDirectory::list_probe_tokens() const {
   std::set<std::uint64_t> tokens;
-  std::error_code error;  // Without the staging directory, nothing is proved.
-  for (const fs::directory_entry& entry : fs::directory_iterator(staging_path_, error)) {
-    const std::string name = entry.path().filename();
+  if (!fs::exists(staging_path_)) return tokens;
+  for (const fs::path& entry : list_entries(staging_path_)) {
+    const std::string name = entry.filename();
     if (name.starts_with(kProbePrefix)) tokens.insert(std::strtoull(&name[kProbePrefix.size()], nullptr, 16));
   }
   return tokens;
@@ -188,38 +240,57 @@ fs::path ExportDirectory::make_staged_path() const {
   return staging_path_ / fmt::format("{:016x}.tmp", generate_random_id());
 }
 
-std::optional<std::string> ExportDirectory::read_marker() const { return read_text(get_path(kExportMarkerName)); }
-
 // The inode tells the file from a copy, also if the state directory was copied with it.
 fs::path ExportDirectory::get_publication_path(const fs::path& file_path, std::string_view name) const {
-  struct stat status {};
-  return path_ / kStateName /
-         fmt::format("published-{}-{}", ::lstat(file_path.c_str(), &status) == 0 ? status.st_ino : 0, name);
+  const std::optional<struct stat> attributes = read_attributes(file_path);
+  return path_ / kStateName / fmt::format("published-{}-{}", attributes ? attributes->st_ino : 0, name);
 }
 
-// The record needs no synchronisation: without it, a duplicate file only stays.
+// A record precedes its file's name, and outlasts it. A file without one would count as gathered.
 void ExportDirectory::publish_file(const fs::path& staged_path, std::string_view name) const {
   const fs::path path = get_path(name);
   if (!fs::exists(staged_path)) return;
-  std::error_code error;
+  const fs::path earlier_record = get_publication_path(path, name);
+  const fs::path record = get_publication_path(staged_path, name);
   // A file that replaces a gathered one belongs to the gathered export too.
-  if (!fs::exists(path) || fs::remove(get_publication_path(path, name), error)) {
-    std::ofstream{get_publication_path(staged_path, name)};
-  }
-  try_rename(staged_path, path);
+  if (!fs::exists(path) || fs::exists(earlier_record)) std::ignore = File::open_for_writing(record);
+  if (try_rename(staged_path, path) && earlier_record != record) fs::remove(earlier_record);
 }
 
 bool ExportDirectory::may_have_gathered_files() const {
-  if (!fs::exists(path_)) return false;  // The audit notices that loss.
-  return std::ranges::any_of(list_entries(path_), [this](const fs::path& entry) {
-    const std::string name = entry.filename();
-    return parse_plan_id(name) && !fs::exists(get_publication_path(entry, name));
+  return std::ranges::any_of(list_data_files(path_), [this](const fs::path& path) {
+    return !fs::exists(get_publication_path(path, path.filename().native()));
   });
 }
 
+void ExportDirectory::remove_published_files(bool keeps_marker) const {
+  const std::vector<fs::path> paths = list_data_files(path_);
+  if (paths.empty() || may_have_gathered_files()) return;
+  if (!keeps_marker && fs::remove(get_path(kExportMarkerName))) sync();
+  for (const fs::path& path : paths) {
+    const fs::path record = get_publication_path(path, path.filename().native());
+    fs::remove(path);
+    fs::remove(record);
+  }
+  sync();
+}
+
+fs::path ExportDirectory::get_receipt_path(std::uint64_t commit_id) const {
+  return path_ / kStateName / fmt::format("commit-{:016x}", commit_id);
+}
+
+void ExportDirectory::write_receipt(std::uint64_t commit_id) const {
+  const fs::path path = get_receipt_path(commit_id);
+  fs::create_directory(path);
+  sync_parent_directory(path);
+}
+
+// No host has looked for the name before, so no client of a network file system has cached its absence.
+bool ExportDirectory::has_receipt(std::uint64_t commit_id) const { return fs::exists(get_receipt_path(commit_id)); }
+
 void ExportDirectory::revoke_other_jobs() const {
   for (const fs::path& entry : list_entries(path_ / kStateName)) {
-    if (entry.filename().native().starts_with(kStagingPrefix) && entry != staging_path_) {
+    if (has_prefix(kStagingPrefix, entry) && entry != staging_path_) {
       try_rename(entry, make_staged_path());
     }
   }
@@ -230,21 +301,23 @@ void ExportDirectory::remove_staging() const {
   fs::remove_all(staging_path_, error);
 }
 
-void ExportDirectory::sync() const { sync_parent_directory(path_ / kStateName); }
+void ExportDirectory::sync() const {
+  if (fs::exists(path_ / kStateName)) sync_parent_directory(path_ / kStateName / kIdName);
+  sync_parent_directory(path_ / kStateName);
+}
 
 void ExportDirectory::remove_obsolete_files(const fs::path& trash_path, const FilePredicate& is_obsolete) const {
   std::size_t foreign_count = 0;
   bool has_removed_file = false;
-  for (const fs::path& entry : list_entries(path_)) {
+  for (const fs::path& entry : list_data_files(path_)) {
     const std::string name = entry.filename();
-    const std::optional<std::uint64_t> plan_id = parse_plan_id(name);
-    std::error_code error;  // Another host may remove it.
-    if (!plan_id || !fs::is_regular_file(fs::symlink_status(entry, error))) continue;
-    if (!fs::exists(get_plan_path(*plan_id))) {
+    const std::optional<struct stat> attributes = read_attributes(entry);  // Another host may remove it.
+    if (!attributes || !S_ISREG(attributes->st_mode)) continue;
+    if (!fs::exists(get_plan_path(parse_plan_id(name).value()))) {
       ++foreign_count;
     } else if (is_obsolete(name)) {
-      fs::remove(get_publication_path(entry, name), error);
-      try_rename(entry, trash_path / name);
+      const fs::path record = get_publication_path(entry, name);
+      if (try_rename(entry, trash_path / name)) fs::remove(record);
       has_removed_file = true;
     }
   }

@@ -26,6 +26,11 @@ inline constexpr std::string_view kExportMarkerName = "_export.json";
 // Creates it, so that a path that is not writable fails here.
 void check_export_directory(const std::filesystem::path& path, bool allows_export);
 
+// Returns nullopt if the directory has no marker.
+[[nodiscard]] std::optional<std::string> read_export_marker(const std::filesystem::path& path);
+// Whether the directory has a data file whose plan it has not recorded, for any export.
+[[nodiscard]] bool has_unrecorded_file(const std::filesystem::path& path);
+
 // Failures are std::system_error.
 class ExportDirectory {
  public:
@@ -48,8 +53,6 @@ class ExportDirectory {
   // It precedes the first file of the plan, and an empty `content` replaces no earlier record.
   void record_plan(std::uint64_t plan_id, std::string_view content) const;
   [[nodiscard]] std::optional<std::string> read_plan(std::uint64_t plan_id) const;
-  // Whether a data file's plan has no record. False if the directory cannot be listed.
-  [[nodiscard]] bool has_unrecorded_file() const;
 
   // Only a process that shares this directory sees the probe, because no copy has this job's staging directory.
   // Returns its path.
@@ -59,15 +62,23 @@ class ExportDirectory {
   [[nodiscard]] std::filesystem::path get_path(std::string_view name) const { return path_ / name; }
   // A new name in the staging directory.
   [[nodiscard]] std::filesystem::path make_staged_path() const;
-  [[nodiscard]] std::optional<std::string> read_marker() const;
+  [[nodiscard]] std::optional<std::string> read_marker() const { return read_export_marker(path_); }
 
   // Gives a staged file its name, unless an earlier call has done so.
   void publish_file(const std::filesystem::path& staged_path, std::string_view name) const;
   // False if publish_file has created all data files here. Otherwise an operator may have copied some from other hosts.
   [[nodiscard]] bool may_have_gathered_files() const;
+  // Removes the files that publish_file has created here, and before them the marker unless `keeps_marker`. It needs no
+  // free space. Does nothing if there is no such file, or may be a gathered one.
+  void remove_published_files(bool keeps_marker) const;
+
+  // Each directory in which a commit lists files gets its receipt before the job ends. No later job removes that.
+  void write_receipt(std::uint64_t commit_id) const;
+  [[nodiscard]] bool has_receipt(std::uint64_t commit_id) const;
 
   void revoke_other_jobs() const;
   void remove_staging() const;
+  // Makes the visible names and the records durable.
   void sync() const;
   // Revokes this job's staging directory, writes the marker, and then removes the obsolete data files. Does nothing if
   // the job has not opened this directory, or has been revoked.
@@ -77,6 +88,8 @@ class ExportDirectory {
   [[nodiscard]] std::filesystem::path get_plan_path(std::uint64_t plan_id) const;
   [[nodiscard]] std::filesystem::path get_publication_path(const std::filesystem::path& file_path,
                                                            std::string_view name) const;
+  [[nodiscard]] std::filesystem::path get_receipt_path(std::uint64_t commit_id) const;
+  void record_interrupted_plans() const;
   void remove_obsolete_files(const std::filesystem::path& trash_path, const FilePredicate& is_obsolete) const;
 
   std::filesystem::path path_;

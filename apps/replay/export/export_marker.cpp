@@ -60,6 +60,12 @@ std::string format_file_name(const ExportPlan& plan, ExportFormat format, std::s
   return format_part_name(plan.plan_id, format, file_index);
 }
 
+std::uint64_t compute_commit_id(const ExportPlan& plan, std::span<const ExportedFile> files) {
+  std::vector<std::uint64_t> words{plan.job_id};
+  for (const ExportedFile& file : files) words.push_back(file.process_token);
+  return hash_bytes(std::as_bytes(std::span(words)));
+}
+
 std::string format_marker(const ExportPlan& plan, const ExportContent& content, std::span<const ExportedFile> files) {
   std::uint64_t row_count = 0;
   Json file_list = Json::array();

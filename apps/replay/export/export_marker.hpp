@@ -34,6 +34,8 @@ struct StoredMarker {
 // Returns nullopt unless format_file_name can give this name.
 [[nodiscard]] std::optional<std::uint64_t> parse_plan_id(const std::string& file_name);
 
+// Unlike the marker, it tells apart hosts that have one name, and jobs that keep the same files.
+[[nodiscard]] std::uint64_t compute_commit_id(const ExportPlan& plan, std::span<const ExportedFile> files);
 [[nodiscard]] std::string format_marker(const ExportPlan& plan, const ExportContent& content,
                                         std::span<const ExportedFile> files);
 // The result is empty if `text` is malformed or damaged.

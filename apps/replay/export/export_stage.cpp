@@ -27,16 +27,13 @@ TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
           .on_statistics = options.on_statistics};
 }
 
-StoredMarker read_stored_marker(const fs::path& path) {
-  return parse_marker(ExportDirectory(path, 0, 0).read_marker().value_or(""));
-}
+StoredMarker read_stored_marker(const fs::path& path) { return parse_marker(read_export_marker(path).value_or("")); }
 
 // Release 0.4.0 has recorded no plan, so only its own division by bytes keeps or replaces its files.
-FileGrid choose_grid(const ExportOptions& options, const SavedOutput& output) {
+FileGrid choose_grid(const ExportOptions& options) {
   if (options.early_export == nullptr) return {};
   const StoredMarker marker = read_stored_marker(options.directory);
-  const ExportDirectory directory(options.directory, compute_export_id(output, options.content, {}), 0);
-  const bool is_of_release_0_4 = marker.plan_id ? !marker.export_id : directory.has_unrecorded_file();
+  const bool is_of_release_0_4 = marker.plan_id ? !marker.export_id : has_unrecorded_file(options.directory);
   return is_of_release_0_4 ? FileGrid() : options.early_export->get_grid();
 }
 
@@ -93,8 +90,8 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
   const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
     try {
-      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes,
-                                         choose_grid(options, saved));
+      ExportPlan plan =
+          make_export_plan(saved, options.content, options.encoder_version, options.range_bytes, choose_grid(options));
       plan.attempt_number = options.attempt_number;
       return prefer_committed_plan(std::move(plan), options, saved);
     } catch (const Error& error) {
@@ -190,7 +187,10 @@ std::optional<ExportSummary> try_export(Communicator& communicator, const Export
   const std::vector<ExportedFile>& files = content->files = run_file_stages(communicator, options, plan, host);
   if (!are_all_files_present(communicator, plan, host, "publication")) return std::nullopt;
   if (options.before_marker) options.before_marker();
-  ExportSummary summary{.file_count = files.size(), .export_id = plan.export_id, .job_id = plan.job_id};
+  ExportSummary summary{.file_count = files.size(),
+                        .export_id = plan.export_id,
+                        .job_id = plan.job_id,
+                        .commit_id = compute_commit_id(plan, files)};
   for (const ExportedFile& file : files) {
     summary.row_count += file.row_count;
     summary.byte_count += file.byte_count;

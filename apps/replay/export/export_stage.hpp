@@ -36,6 +36,7 @@ struct ExportSummary {
   std::uint64_t byte_count = 0;
   std::uint64_t export_id = 0;  // As in ExportPlan, like the next.
   std::uint64_t job_id = 0;
+  std::uint64_t commit_id = 0;
   std::function<std::string()> make_marker{};  // The marker can be long, and most ranks do not need it.
 };
 

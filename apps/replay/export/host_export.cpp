@@ -254,8 +254,7 @@ void HostExport::count_own_files(std::span<const ExportedFile> files) {
 void HostExport::commit_marker(const std::string& marker, std::span<const ExportedFile> files) {
   std::map<std::string, const ExportedFile*> listed_files;
   for (std::size_t index = 0; index < files.size(); ++index) listed_files[get_file_name(index)] = &files[index];
-  const bool keeps_copies =
-      had_all_files_ || !sharing_tokens_.contains(get_process_token()) || directory_.may_have_gathered_files();
+  const bool keeps_copies = !sharing_tokens_.contains(get_process_token()) || directory_.may_have_gathered_files();
   directory_.commit_marker(marker, [&](const std::string& name) {
     const auto listed = listed_files.find(name);
     return listed == listed_files.end() ||
@@ -273,6 +272,7 @@ void HostExport::commit_marker(const std::string& marker, std::span<const Export
 
 void HostExport::audit_files(const std::string& marker, std::span<const ExportedFile> files) {
   has_lost_directory_ = directory_.read_marker() != marker;
+  if (!has_lost_directory_) directory_.write_receipt(compute_commit_id(plan_, files));
   count_own_files(files);
 }
 

@@ -47,7 +47,7 @@ std::uint64_t hash_marker(const std::string& marker) { return hash_bytes(std::as
 
 MarkerSummary summarize_marker(const ExportSummary& exported) {
   const std::string marker = exported.make_marker();
-  MarkerSummary summary{exported.export_id, exported.job_id, hash_marker(marker)};
+  MarkerSummary summary{exported.export_id, exported.job_id, hash_marker(marker), {}, exported.commit_id};
   if (marker.size() > kMaxCompressionRatio * kMaxSummaryMarkerBytes) return summary;
   summary.compressed_text = compress_bytes(std::as_bytes(std::span(marker)));
   if (summary.compressed_text.size() > kMaxSummaryMarkerBytes) summary.compressed_text.clear();
@@ -63,24 +63,31 @@ LauncherExport::LauncherExport(const ReplayConfig& config)
 
 void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const {
   // A script may move a shared export once any host has exited.
-  if (directory_.empty() || progress.audited_marker_hash == agreed.hash) return;
+  if (directory_.empty() || progress.audit_id == agreed.get_audit_id()) return;
   const std::vector<std::uint64_t> own_hashes(progress.marker_hashes.begin(), progress.marker_hashes.end());
   const auto update_directory = [agreed, own_hashes, path = directory_, initial_time = initial_time_,
                                  initial_directory_time = initial_directory_time_] {
     const ExportDirectory directory(path, agreed.export_id, generate_random_id());
     const std::filesystem::path marker_path = directory.get_path(kExportMarkerName);
+    // A host with ranks shares the directory, and has completed it.
+    if (directory.has_receipt(agreed.commit_id)) return;
     const std::optional<std::string> stored = directory.read_marker();
-    if (stored && hash_marker(*stored) == agreed.hash) return;
+    const bool has_agreed_marker = stored && hash_marker(*stored) == agreed.hash;
+    const bool may_have_later_marker = stored && read_modification_time(marker_path) != initial_time &&
+                                       std::ranges::count(own_hashes, hash_marker(*stored)) == 0;
+    if (has_agreed_marker && may_have_later_marker) return;
     // Once a script has moved the directory or its files away, the path belongs to the next job.
     const bool was_moved = read_modification_time(path) != initial_directory_time && directory.is_unused();
     // The files that this host's ranks have left there may be what has filled the disk.
     ExportDirectory(path, agreed.export_id, agreed.job_id).remove_staging();
     directory.check_export_id();
-    if (stored && read_modification_time(marker_path) != initial_time &&
-        std::ranges::count(own_hashes, hash_marker(*stored)) == 0) {
+    if (may_have_later_marker) {
       throw std::runtime_error(fmt::format("{} is not this job's, and is kept because a later job may have written it",
                                            marker_path.string()));
     }
+    // Without the receipt, all files that the job has listed are in other directories.
+    directory.remove_published_files(has_agreed_marker);
+    if (has_agreed_marker) return;
     if (!was_moved && std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
     if (stored && std::filesystem::remove(marker_path)) directory.sync();
     print_diagnostic(

@@ -20,8 +20,9 @@ class LauncherExport {
  public:
   explicit LauncherExport(const ReplayConfig& config);
 
-  // Afterwards the export directory has the marker of the complete job, or none. Throws if it has another run's export,
-  // or a marker that a later job may have written, or if it blocks for --io-timeout.
+  // Afterwards the export directory has the marker of the complete job, or none, and no file that this host has written
+  // in an earlier attempt or job, except beside gathered files. Throws if it has another run's export, or a marker that
+  // a later job may have written, or if it blocks for --io-timeout.
   void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
 
  private:

@@ -38,8 +38,12 @@ struct MarkerSummary {
   std::uint64_t job_id = 0;
   std::uint64_t hash = 0;                    // Of the marker's text.
   std::vector<std::byte> compressed_text{};  // Empty if it is too long.
+  std::uint64_t commit_id = 0;
 
-  static auto get_fields(auto& self) { return std::tie(self.export_id, self.job_id, self.hash, self.compressed_text); }
+  [[nodiscard]] std::uint64_t get_audit_id() const noexcept { return hash ^ commit_id; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.export_id, self.job_id, self.hash, self.compressed_text, self.commit_id);
+  }
 };
 
 // What every host learns with the outcome of a complete job, even if it has no ranks.
@@ -115,7 +119,7 @@ struct ReplayProgress {
   // Of the latest markers that this launcher's ranks may have written, as a ring.
   std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
   std::atomic<std::size_t> marker_count;
-  std::atomic<std::uint64_t> audited_marker_hash;  // Of the latest export that they have completed.
+  std::atomic<std::uint64_t> audit_id;  // Of the latest export that they have completed.
   std::atomic<std::size_t> summary_bytes;
   std::array<std::byte, kMaxSummaryBytes> summary;
   std::atomic<StatusCode> error_code;
@@ -192,7 +196,7 @@ class ReplayMonitor {
   void on_stop() noexcept { progress_.is_stopped = true; }
   void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
-  void on_export_audited(std::uint64_t marker_hash) noexcept { progress_.audited_marker_hash = marker_hash; }
+  void on_export_audited(const MarkerSummary& marker) noexcept { progress_.audit_id = marker.get_audit_id(); }
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:

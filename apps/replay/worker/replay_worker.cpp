@@ -333,7 +333,7 @@ class ReplayWorker {
     summary.event_count = source.get_event_count();
     if (!config_.output_directory.empty()) summary.run_identity = options_.encode_run_identity(config_, source);
     if (exported) summary.marker = summarize_marker(*exported);
-    monitor_.on_export_audited(summary.marker.hash);
+    monitor_.on_export_audited(summary.marker);
     monitor_.write_summary(summary);
   }
 

@@ -53,6 +53,33 @@ TEST(ExportDirectory, AStaleProcessChangesNothingAfterACommit) {
   }
 }
 
+// That release has recorded no plan. The second file was copied there after the interruption.
+TEST(ExportDirectory, OnlyTheFilesThatAnInterruptedJobOfRelease04HasPublishedAreRemoved) {
+  const test::TemporaryDirectory root;
+  const ExportDirectory interrupted(root.get_path(), kExportId, 1);
+  interrupted.open_staging();
+  const fs::path staged_path = interrupted.make_staged_path();
+  std::ofstream(staged_path) << "own";
+  fs::rename(staged_path, interrupted.get_path(get_file_name(1)));
+  const fs::path foreign_path = interrupted.get_path(get_file_name(3));
+  do {
+    std::ofstream(foreign_path) << "foreign";
+  } while (fs::last_write_time(foreign_path) <= fs::last_write_time(staged_path.parent_path()));
+
+  const ExportDirectory resumed(root.get_path(), kExportId, 2);
+  publish_file(resumed, 2);
+  commit_plan(resumed, 2);
+  EXPECT_FALSE(exists(resumed.get_path(get_file_name(1))));
+  EXPECT_EQ(test::read_file(foreign_path), "foreign");
+}
+
+TEST(ExportDirectory, AFailedListingIsNoAnswer) {
+  const test::TemporaryDirectory root;
+  EXPECT_FALSE(has_unrecorded_file(root.get_path() / "missing"));
+  std::ofstream(root.get_path() / "file") << "no directory";
+  EXPECT_THROW(std::ignore = has_unrecorded_file(root.get_path() / "file"), std::system_error);
+}
+
 TEST(ExportDirectory, AnExportIsRemovedOnlyAfterItsReplacementIsCommitted) {
   const test::TemporaryDirectory root;
   const ExportDirectory first(root.get_path(), kExportId, 1);

@@ -103,6 +103,50 @@ TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
   }
 }
 
+// An earlier job has published the listed file here.
+class LauncherWithPublishedFile : public LauncherWithAgreedMarker {
+ protected:
+  LauncherWithPublishedFile() {
+    export_directory.open_staging();
+    export_directory.record_plan(1, "");
+    const std::filesystem::path staged_path = export_directory.make_staged_path();
+    std::ofstream(staged_path) << "x";
+    export_directory.publish_file(staged_path, file_name);
+    export_directory.remove_staging();
+  }
+
+  bool is_file_kept() {
+    LauncherExport(config).complete_marker(agreed, monitor.get_progress());
+    return exists(directory.get_path() / file_name);
+  }
+
+  ExportDirectory export_directory{directory.get_path(), agreed.export_id, 1};
+};
+
+// Hosts with one name and one path give equal markers.
+TEST_F(LauncherWithPublishedFile, RemovesItAlsoIfTheMarkerIsUnchanged) {
+  std::ofstream(marker_path) << marker;
+  EXPECT_FALSE(is_file_kept());
+  EXPECT_EQ(test::read_file(marker_path), marker);
+}
+
+TEST_F(LauncherWithPublishedFile, RemovesItAlsoIfTheMarkerIsTooLongForTheOutcome) {
+  write_marker();
+  agreed.compressed_text.clear();
+  EXPECT_FALSE(is_file_kept());
+  EXPECT_FALSE(exists(marker_path));
+}
+
+TEST_F(LauncherWithPublishedFile, KeepsItInASharedDirectoryWhoseMarkerWasMoved) {
+  export_directory.write_receipt(agreed.commit_id);
+  EXPECT_TRUE(is_file_kept());
+}
+
+TEST_F(LauncherWithPublishedFile, KeepsItBesideAGatheredFile) {
+  std::ofstream(directory.get_path() / "part-0000000000000001-00001.csv") << "x";
+  EXPECT_TRUE(is_file_kept());
+}
+
 TEST_F(LauncherWithoutRanks, RecomputesTheBooksOfASmallNightThatItHasNotReceived) {
   config.closing_path = directory.get_path() / "books.csv";
   InputConfig input{.event_count = 1000, .book_count = 3};
