@@ -8,6 +8,7 @@
 #include "cli/replay_extensions.hpp"
 #include "cli/worker_job.hpp"
 #include "system/file.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -105,8 +106,10 @@ void add_replay_worker_command(CLI::App& app, int& exit_status) {
   options->check_finished_output = replay::check_finished_output;
   options->encode_run_identity = replay::encode_run_identity;
   options->check_stored_identity = replay::check_stored_identity;
-  CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status,
-                                               [options] { return replay::run_replay_worker(*options); });
+  CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status, [options] {
+    set_io_timeout(std::chrono::nanoseconds(options->config.io_timeout_ns));
+    return replay::run_replay_worker(*options);
+  });
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });
 }
 

@@ -22,6 +22,7 @@
 #include "replay/reconciliation/intermediate_codec.hpp"
 #include "replay/worker/notice_channel.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -153,6 +154,7 @@ void compare_remaining_copies(Communicator& communicator, const replay::TradeInp
 }
 
 int run_worker(const std::string& options_path) {
+  set_io_timeout(std::chrono::nanoseconds(get_io_timeout()));
   const File file = File::open_for_reading(options_path);
   std::vector<std::byte> bytes(file.get_size());
   const auto options = replay::decode_intermediate<WorkerOptions>(std::span(bytes).first(file.read_at(0, bytes)));

@@ -3,18 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
-#include <cerrno>
 
 #include "rankscan/recovery.hpp"
 #include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
 
 namespace rankscan::replay {
 
-void InputFailureHandler::request_eviction(const std::system_error& error, std::uint64_t step) {
-  // With the last two, ext4 and XFS report corrupt metadata.
-  constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
-  if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
+void InputFailureHandler::request_eviction(const std::exception& error, std::uint64_t step) {
+  if (!is_host_error(error) || communicator_.get_host_count() == 1) return;
   // A speculative step can fail several times in one epoch.
   if (report_recovery_count_ != communicator_.get_recovery_count()) {
     if (request_count_ == kMaxRequestCount) return;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <optional>
-#include <system_error>
 
 #include "rankscan/communicator.hpp"
 
@@ -13,7 +13,7 @@ class InputFailureHandler {
  public:
   explicit InputFailureHandler(Communicator& communicator) : communicator_(communicator) {}
 
-  // A disk's error in `read_input` becomes a RecoveryRequest, unless kMaxRequestCount recoveries have neither moved
+  // A host error in `read_input` becomes a RecoveryRequest, unless kMaxRequestCount recoveries have neither moved
   // this rank nor let it apply the step.
   // `step` is the one that needs the input: 0 before the first step, and the step count after the last.
   template <typename Function>
@@ -24,7 +24,7 @@ class InputFailureHandler {
     }
     try {
       return read_input();
-    } catch (const std::system_error& error) {
+    } catch (const std::exception& error) {
       request_eviction(error, step);
       throw;
     }
@@ -44,7 +44,7 @@ class InputFailureHandler {
   // Less than the ten timeouts after which a loop fails, so that the job ends with the disk's error.
   static constexpr int kMaxRequestCount = 8;
 
-  void request_eviction(const std::system_error& error, std::uint64_t step);
+  void request_eviction(const std::exception& error, std::uint64_t step);
 
   Communicator& communicator_;
   std::optional<std::uint64_t> report_recovery_count_;  // It outlasts a recovery.

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -17,7 +18,7 @@ enum class LoopSignal : std::uint8_t {
   kRecoverable,    // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
   kDiskOperation,  // An operation on an output file is in progress.
   kDiskWait,       // The rank cannot continue until such an operation of its own has ended.
-  kDiskFailure,    // An operation on an output file has failed or timed out.
+  kDiskFailure,    // An operation on a file has failed or timed out, or there was another error of the host.
   // A stage or a loop waits for a file, a copy or a further machine, so each idle host should get ranks. The host with
   // index 0 must raise it. All ranks then poll_job_request(), and call recover() once they have agreed on kDrain.
   kNeedsIdleHosts,
@@ -67,15 +68,37 @@ class LoopReporter {
   }
 
   void add_to_count(LoopSignal signal, std::int32_t difference) {
-    const auto index = static_cast<std::size_t>(signal);
     const std::scoped_lock lock(mutex_);
+    add_to_locked_count(signal, difference);
+  }
+
+  // A request raises kDiskFailure until it is withdrawn, so it outlasts a stage that a recovery unwinds.
+  void request_eviction(std::uint64_t stage_key, std::uint64_t recovery_count) {
+    const std::scoped_lock lock(mutex_);
+    if (eviction_requests_.try_emplace(stage_key, recovery_count).second)
+      add_to_locked_count(LoopSignal::kDiskFailure, 1);
+  }
+  // Returns the recovery count of the first request.
+  [[nodiscard]] std::optional<std::uint64_t> find_eviction_request(std::uint64_t stage_key) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = eviction_requests_.find(stage_key);
+    return entry == eviction_requests_.end() ? std::nullopt : std::optional(entry->second);
+  }
+  void withdraw_eviction_request(std::uint64_t stage_key) {
+    const std::scoped_lock lock(mutex_);
+    if (eviction_requests_.erase(stage_key) != 0) add_to_locked_count(LoopSignal::kDiskFailure, -1);
+  }
+
+ private:
+  void add_to_locked_count(LoopSignal signal, std::int32_t difference) {
+    const auto index = static_cast<std::size_t>(signal);
     counts_[index] += difference;
     if (shared_counts_ != nullptr) shared_counts_->counts[index] += difference;
   }
 
- private:
   std::mutex mutex_;
   std::array<std::int32_t, kLoopSignalCount> counts_{};
+  std::map<std::uint64_t, std::uint64_t> eviction_requests_;  // Recovery counts by stage key.
   std::optional<DataSetCopies> copies_;
   LoopSignalCounts* shared_counts_ = nullptr;
 };

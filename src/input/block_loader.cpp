@@ -12,6 +12,7 @@
 #include "input/linked_stop_source.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -20,19 +21,7 @@ namespace {
 constexpr Nanoseconds kMaxCatalogAgeNs = 5'000'000'000;
 // The page cache is faster than this, and a device or a network file system is slower.
 constexpr Nanoseconds kSlowLoadNs = 1'000'000;
-
-class WatchedRead {
- public:
-  WatchedRead(storage::IoWatchdog& watchdog, const std::string& path) : watchdog_(watchdog) {
-    watchdog_.begin_operation("read the data set in", path);
-  }
-  WatchedRead(const WatchedRead&) = delete;
-  WatchedRead& operator=(const WatchedRead&) = delete;
-  ~WatchedRead() { watchdog_.end_operation(); }
-
- private:
-  storage::IoWatchdog& watchdog_;
-};
+constexpr const char* kReadVerb = "read the data set in";
 
 struct Run {
   std::uint64_t step = 0;
@@ -298,7 +287,7 @@ BlockLoader::BlockLoader(const DataSetState& set, std::uint64_t block_bytes)
 
 std::optional<CellBlock> BlockLoader::load_locally(std::uint64_t partition, std::size_t block,
                                                    LoadBuffers& buffers) const {
-  const WatchedRead read(*buffers.watchdog, path_);
+  const WatchedOperation operation(kReadVerb, path_, io_timeout_);
   const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog();
   const Nanoseconds start_time = get_monotonic_time();
   Pieces pieces(*this, {partition, partition + 1}, plan_->get_steps(block), buffers);
@@ -317,7 +306,7 @@ std::string BlockLoader::describe_missing_partition(std::uint64_t partition, con
 std::optional<CellBlock> BlockLoader::load_from_any_host(std::uint64_t partition, std::size_t block,
                                                          const std::atomic<bool>& is_needed,
                                                          const std::stop_token& stop_token) const {
-  LoadBuffers buffers = create_buffers();
+  LoadBuffers buffers;
   const Nanoseconds start_time = get_monotonic_time();
   Pieces pieces(*this, {partition, partition + 1}, plan_->get_steps(block), buffers);
   if (!read_from_any_host(pieces, buffers, is_needed, stop_token)) return std::nullopt;
@@ -330,7 +319,7 @@ bool BlockLoader::load_partitions(PartitionRange partitions, StepRange steps, Lo
   Pieces pieces(*this, partitions, steps, buffers);
   pieces.copy_pieces(buffers.previous_pieces);
   const auto read_locally = [&] {
-    const WatchedRead read(*buffers.watchdog, path_);
+    const WatchedOperation operation(kReadVerb, path_, io_timeout_);
     return pieces.read_locally(*files_->get_catalog());
   };
   if (!read_locally() && !read_from_any_host(pieces, buffers, true, stop_token)) return false;
@@ -347,7 +336,7 @@ bool BlockLoader::read_from_any_host(Pieces& pieces, LoadBuffers& buffers, const
     const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
     std::string local_fault;
     {
-      const WatchedRead read(*buffers.watchdog, path_);
+      const WatchedOperation operation(kReadVerb, path_, io_timeout_);
       const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog(
           std::max(get_monotonic_time() - kMaxCatalogAgeNs, placement ? placement->creation_time : 0));
       if (pieces.read_locally(*catalog)) return true;

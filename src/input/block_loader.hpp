@@ -72,7 +72,6 @@ struct LoadedPieces {
 
 // Buffers that one thread reuses.
 struct LoadBuffers {
-  std::shared_ptr<storage::IoWatchdog> watchdog;
   PieceReadState read_state{};
   LoadedPieces pieces{};
   LoadedPieces previous_pieces{};  // Only load_partitions uses them.
@@ -84,7 +83,6 @@ class BlockLoader {
   BlockLoader(const DataSetState& set, std::uint64_t block_bytes);
 
   [[nodiscard]] const BlockPlan& get_plan() const noexcept { return *plan_; }
-  [[nodiscard]] LoadBuffers create_buffers() const { return {remote_->get_client().create_read_watchdog(io_timeout_)}; }
   // Returns nullopt unless this host has all pieces.
   [[nodiscard]] std::optional<CellBlock> load_locally(std::uint64_t partition, std::size_t block,
                                                       LoadBuffers& buffers) const;

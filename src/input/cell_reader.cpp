@@ -6,6 +6,8 @@
 
 #include "input/linked_stop_source.hpp"
 #include "input/task_stop_token.hpp"
+#include "system/host_error.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -38,8 +40,7 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       user_stop_token_(options.stop_token),
       partition_count_(std::clamp<std::uint64_t>(options.partition_count, 1, kMaxDataSetPartitionCount)),
       max_cached_bytes_(std::max(kMinCachedBytes, 8 * partition_count_ * choose_block_bytes(partition_count_))),
-      loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
-      buffers_(loader_->create_buffers()) {
+      loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))) {
   if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan(), HostReadAhead::Scope::kRunning);
   CellRange cells = options.scanned_cells;
   cells.end_partition = std::min(cells.end_partition, set_->get_record()->definition.partition_count);
@@ -122,7 +123,7 @@ const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t blo
 void CellReader::start_load(Slot& slot, std::uint64_t partition, std::size_t block, bool is_needed) {
   const std::size_t thread_index = load_count_++ % std::min<std::uint64_t>(kMaxThreadCount, partition_count_);
   if (thread_index == threads_.size()) {
-    threads_.push_back(std::make_unique<storage::IoThread>(std::make_shared<storage::IoWatchdog>(kNoTimeout)));
+    threads_.push_back(std::make_unique<storage::IoThread>(std::make_shared<IoWatchdog>(kNoTimeout)));
     if (const std::shared_ptr<const SetPlacement> placement = set_->get_remote()->get_placement()) {
       threads_.back()->submit_task([placement] { enter_host_thread(placement->layout->own_host.resources); });
     }
@@ -142,6 +143,9 @@ bool CellReader::wait_for_load(Slot& slot, std::chrono::steady_clock::time_point
          std::future_status::ready) {
     if (user_stop_token_.stop_requested() || get_task_stop_token().stop_requested()) throw_stopped();
     if (std::chrono::steady_clock::now() >= deadline) return false;
+    if (const std::optional<IoTimeout> timeout = find_io_timeout(); timeout && timeout->is_final) {
+      throw HostError(ETIMEDOUT, timeout->message);
+    }
   }
   try {
     slot.block = slot.result.get();

@@ -19,7 +19,7 @@ std::uint64_t choose_block_bytes(const CellRange& cells) {
 }  // namespace
 
 CellScanner::CellScanner(const DataSetState& set, const CellRange& cells)
-    : cells_(cells), loader_(set, choose_block_bytes(cells)), buffers_(loader_.create_buffers()) {}
+    : cells_(cells), loader_(set, choose_block_bytes(cells)) {}
 
 std::optional<Bytes> CellScanner::find_cell(std::uint64_t step, std::uint64_t partition) const noexcept {
   for (const auto& [steps, partitions, blocks] : windows_) {

@@ -110,23 +110,6 @@ std::string CopyClient::describe_blocked_transfer() const {
   return entry == blocked_transfers_.end() ? std::string() : entry->second;
 }
 
-std::shared_ptr<storage::IoWatchdog> CopyClient::create_read_watchdog(std::chrono::nanoseconds io_timeout) {
-  auto watchdog = std::make_shared<storage::IoWatchdog>(io_timeout);
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(read_watchdogs_, std::mem_fn(&std::weak_ptr<storage::IoWatchdog>::expired));
-  read_watchdogs_.push_back(watchdog);
-  return watchdog;
-}
-
-std::string CopyClient::find_timed_out_read() const {
-  const std::scoped_lock lock(mutex_);
-  for (const std::weak_ptr<storage::IoWatchdog>& weak_watchdog : read_watchdogs_) {
-    const std::shared_ptr<storage::IoWatchdog> watchdog = weak_watchdog.lock();
-    if (watchdog && !watchdog->check_operation()) return watchdog->get_timeout_message();
-  }
-  return {};
-}
-
 BlockedTransfer::~BlockedTransfer() {
   if (!start_time_) return;
   const std::scoped_lock lock(client_.mutex_);

@@ -10,7 +10,6 @@
 #include "input/copy_protocol.hpp"
 #include "input/host_layout.hpp"
 #include "input/work_meter.hpp"
-#include "storage/io/io_watchdog.hpp"
 #include "storage/restoration_progress.hpp"
 #include "transport/request_server.hpp"
 
@@ -38,10 +37,6 @@ class CopyClient {
 
   // The description of any BlockedTransfer, or an empty string.
   [[nodiscard]] std::string describe_blocked_transfer() const;
-  // For one thread's reads of this host's files.
-  [[nodiscard]] std::shared_ptr<storage::IoWatchdog> create_read_watchdog(std::chrono::nanoseconds io_timeout);
-  // Call it periodically. Returns the message of a read that has exceeded its timeout, or an empty string.
-  [[nodiscard]] std::string find_timed_out_read() const;
   // Of this process's CopyRestoration jobs.
   [[nodiscard]] storage::RestorationProgress& get_restoration() noexcept { return restoration_; }
 
@@ -65,7 +60,6 @@ class CopyClient {
   std::multimap<protocol::Key, std::list<IdleStream>::iterator> idle_stream_index_;  // Equal keys have the same order.
   std::map<protocol::Key, Nanoseconds> failure_times_;
   std::map<const void*, std::string> blocked_transfers_;
-  std::vector<std::weak_ptr<storage::IoWatchdog>> read_watchdogs_;
   storage::RestorationProgress restoration_;
 };
 

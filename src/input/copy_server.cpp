@@ -114,7 +114,7 @@ struct CopyServer::State {
 };
 
 CopyServer::CopyServer(const detail::HostDescription& host)
-    : state_(std::make_shared<State>()), thread_(std::make_shared<storage::IoWatchdog>(kCloseTimeout)) {
+    : state_(std::make_shared<State>()), thread_(std::make_shared<IoWatchdog>(kCloseTimeout)) {
   FileDescriptor listener;
   try {
     listener = transport::listen_on_any_port({host.ip, host.agent_port});

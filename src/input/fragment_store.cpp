@@ -26,11 +26,7 @@ storage::DirectoryFile create_unique_file(const storage::Directory& directory, c
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 1;; ++attempt) {
     try {
-      if (is_durable) {
-        directory.create();
-      } else if (!directory.read_status("")) {
-        std::filesystem::create_directories(directory.get_path());
-      }
+      is_durable ? directory.create() : directory.create_temporary();
       while (claim != nullptr && !claim->acquire_lock(directory))
         std::ignore = directory.create_file(claim->get_name());
       if (std::optional<storage::DirectoryFile> file = directory.create_file(name)) return std::move(*file);
@@ -46,7 +42,7 @@ storage::DirectoryFile create_unique_file(const storage::Directory& directory, c
 class FragmentStore::Files {
  public:
   explicit Files(const StoreOptions& options)
-      : watchdog(std::make_shared<storage::IoWatchdog>(options.io_timeout)),
+      : watchdog(std::make_shared<IoWatchdog>(options.io_timeout)),
         options_(options),
         directory_(storage::get_kernel_file_system(), options.directory, watchdog) {}
 
@@ -88,7 +84,7 @@ class FragmentStore::Files {
     return buffer;
   }
 
-  std::shared_ptr<storage::IoWatchdog> watchdog;
+  std::shared_ptr<IoWatchdog> watchdog;
   std::mutex mutex;  // Guards the next three, which any thread uses.
   std::condition_variable segment_written;
   std::vector<AlignedBuffer> free_buffers;

@@ -29,7 +29,7 @@ void HostReadAhead::begin_placement(std::shared_ptr<const SetPlacement> placemen
   }
   end_block_ = 0;
   if (thread_) return;
-  thread_.emplace(std::make_shared<storage::IoWatchdog>(kNoTimeout));
+  thread_.emplace(std::make_shared<IoWatchdog>(kNoTimeout));
   thread_->submit_task([resources = layout.own_host.resources] { enter_host_thread(resources); });
 }
 

@@ -14,6 +14,8 @@
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -54,10 +56,13 @@ HostRounds::HostRounds(Communicator& communicator, std::shared_ptr<const CopyCli
 
 HostRounds::~HostRounds() {
   if (wait_signal_) communicator_.report_wait({});
+  // The recovery of an enclosing loop must still see a new request.
+  if (std::uncaught_exceptions() == exception_count_ || !can_request_eviction()) withdraw_eviction_request();
 }
 
-void HostRounds::begin_attempt() {
-  can_evict_ = !detail::get_loop_state(communicator_).is_subgroup && communicator_.get_host_count() > 1;
+void HostRounds::begin_attempt(bool may_evict) {
+  recovery_count_ = communicator_.get_recovery_count();
+  can_evict_ = may_evict && !detail::get_loop_state(communicator_).is_subgroup && communicator_.get_host_count() > 1;
   needs_.allow_stage_end();
   own_failure_ = {};
   own_wait_.clear();
@@ -72,9 +77,9 @@ bool HostRounds::poll_own_stop_request() {
 }
 
 bool HostRounds::run_round(bool is_busy) {
-  if (const std::string fault = client_->find_timed_out_read(); !fault.empty()) {
-    request_eviction(fault);
-    throw std::runtime_error(fault);
+  if (const std::optional<IoTimeout> timeout = find_io_timeout()) {
+    request_eviction(timeout->message);
+    throw HostError(ETIMEDOUT, timeout->message);
   }
   poll_own_stop_request();
   std::unique_lock lock(mutex_);
@@ -178,11 +183,15 @@ void HostRounds::show_progress(const RoundValue& value) const {
   if (options_.on_progress) options_.on_progress({stage, counts[0], counts[1], counts[2], counts[3]});
 }
 
+bool HostRounds::can_request_eviction() const {
+  return can_evict_ &&
+         reporter_->find_eviction_request(options_.stage_key).value_or(recovery_count_) == recovery_count_;
+}
+
 void HostRounds::request_eviction(const std::string& fault) {
-  const std::scoped_lock lock(mutex_);
-  if (disk_failure_signal_ || !can_evict_) return;
-  disk_failure_signal_.emplace(reporter_, LoopSignal::kDiskFailure);
-  print_diagnostic(fmt::format("warning: {}", fault));
+  if (!can_request_eviction()) return;
+  if (!reporter_->find_eviction_request(options_.stage_key)) print_diagnostic(fmt::format("warning: {}", fault));
+  reporter_->request_eviction(options_.stage_key, recovery_count_);
   throw RecoveryRequest(fault);
 }
 

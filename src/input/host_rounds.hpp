@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
+#include <exception>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -47,6 +48,7 @@ struct RoundOptions {
   bool throws_on_request = true;  // A stop gives AgreedError(kInterrupted), and a drain DrainRequest.
   std::function<bool()> is_stop_requested{};
   std::function<void(const StageProgress&)> on_progress{};
+  std::uint64_t stage_key = 0;  // A repeated stage finds its request for an eviction by it.
 };
 
 // What a leader has seen of the tasks in one attempt.
@@ -59,7 +61,7 @@ class HostRounds {
  public:
   static constexpr std::size_t kMaxStageNameBytes = 88;
 
-  // The rounds report the blocked transfers and reads of `client`.
+  // The rounds report the blocked transfers of `client`, and file operations that have timed out.
   HostRounds(Communicator& communicator, std::shared_ptr<const CopyClient> client, RoundOptions options);
   HostRounds(const HostRounds&) = delete;
   HostRounds& operator=(const HostRounds&) = delete;
@@ -92,7 +94,7 @@ class HostRounds {
   // Only a leader prints the warnings, and reports needs.
   void set_leader(bool is_leader) noexcept { is_leader_ = is_leader; }
   // Forgets the wait, the progress and the activity of the previous attempt.
-  void begin_attempt();
+  void begin_attempt(bool may_evict = true);
 
   // The rest is for any thread.
   // The longest time that a rank may spend between two rounds.
@@ -104,10 +106,13 @@ class HostRounds {
   void limit_wait(std::optional<Nanoseconds>& deadline);
   // Only on one rank. The rounds give it to all.
   void set_progress(const StageProgress& progress);
-  // For a fault of this host's own disk. The first call throws RecoveryRequest, and the job can then move this host's
-  // ranks. It returns if that has not happened, or cannot.
+  // False if the job cannot move this host's ranks, or has kept them here after an earlier request of this stage.
+  [[nodiscard]] bool can_request_eviction() const;
+  // For an error of this host: throws RecoveryRequest, and the job then moves this host's ranks. It returns unless
+  // can_request_eviction().
   void request_eviction(const std::string& fault);
-  [[nodiscard]] const std::shared_ptr<LoopReporter>& get_reporter() const noexcept { return reporter_; }
+  // The stage has succeeded on this host after all.
+  void withdraw_eviction_request() { reporter_->withdraw_eviction_request(options_.stage_key); }
   // Of the latest round.
   [[nodiscard]] JobRequest get_request() const noexcept { return request_; }
   [[nodiscard]] TaskActivity& get_activity() noexcept { return activity_; }
@@ -138,6 +143,8 @@ class HostRounds {
   Nanoseconds recover_timeout_ns_;
   bool is_leader_ = false;
   bool can_evict_ = false;
+  std::uint64_t recovery_count_ = 0;
+  int exception_count_ = std::uncaught_exceptions();
   bool has_own_stop_request_ = false;
   Status own_failure_;
   std::optional<ScopedLoopSignal> wait_signal_;
@@ -151,7 +158,6 @@ class HostRounds {
   bool is_woken_ = false;
   std::string own_wait_;
   RoundValue own_progress_;
-  std::optional<ScopedLoopSignal> disk_failure_signal_;
 };
 
 }  // namespace rankscan::input

@@ -12,7 +12,7 @@ std::size_t count_host_cores(const detail::HostResources& resources) {
 
 DirectoryWorker::DirectoryWorker(const std::filesystem::path& path, std::chrono::nanoseconds io_timeout,
                                  const detail::HostResources& resources)
-    : watchdog_(std::make_shared<storage::IoWatchdog>(io_timeout)),
+    : watchdog_(std::make_shared<IoWatchdog>(io_timeout)),
       directory_(std::make_shared<storage::Directory>(storage::get_kernel_file_system(), path, watchdog_)),
       thread_(watchdog_) {
   thread_.submit_task([resources] { enter_host_thread(resources); });

@@ -34,7 +34,7 @@ class DirectoryWorker {
   void throw_if_failed() const { thread_.throw_if_failed(); }
 
  private:
-  std::shared_ptr<storage::IoWatchdog> watchdog_;
+  std::shared_ptr<IoWatchdog> watchdog_;
   std::shared_ptr<const storage::Directory> directory_;
   storage::IoThread thread_;
 };

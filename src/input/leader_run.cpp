@@ -5,6 +5,7 @@
 
 #include "context/lane.hpp"
 #include "system/clock.hpp"
+#include "system/host_error.hpp"
 #include "system/timespec.hpp"
 
 namespace rankscan::input {
@@ -87,6 +88,9 @@ std::vector<std::byte> lead_run(HostRounds& rounds, FollowerChannel& channel, co
       }
     } catch (const AgreedError& error) {
       rounds.announce_failure(error.status());
+    } catch (const std::exception& error) {
+      if (is_host_error(error)) rounds.request_eviction(error.what());
+      throw;
     }
     scope.publish_work(group.get_work_meter());
     const bool is_written = channel.write_window();

@@ -34,8 +34,8 @@ struct LeaderContext {
 };
 
 // Collective. `group` and `function` are set on each leader. Returns the result of this host's leader once all have
-// returned. An AgreedError of a function is thrown on all ranks, and any other exception on its own rank. No function
-// is running when it throws.
+// returned. An AgreedError of a function is thrown on all ranks, and any other exception on its own rank. A host
+// error first requests an eviction. No function is running when it throws.
 std::vector<std::byte> run_leader_function(HostRounds& rounds, FollowerChannel& channel, const HostLayout& layout,
                                            LeaderGroup* group, const std::function<std::vector<std::byte>()>& function,
                                            const BackupHandler& on_backup);

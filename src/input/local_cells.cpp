@@ -19,7 +19,6 @@ class LocalCells {
       : record_(set.get_record()),
         files_(set.get_files()),
         loader_(set, kBlockBytes),
-        buffers_(loader_.create_buffers()),
         read_ahead_(set, loader_.get_plan(), HostReadAhead::Scope::kFurtherCopies) {}
 
   std::optional<Bytes> read_cell(std::uint64_t step, std::uint32_t partition) {

@@ -17,8 +17,9 @@
 namespace rankscan::launcher {
 namespace {
 
-// A rank has a thread for its output and one for its input. A host's leader has threads for tasks and connections.
-constexpr std::uint64_t kThreadsPerRank = 3;
+// A rank has a thread for its output, one for its input and one that monitors file operations. A host's leader has
+// threads for tasks and connections.
+constexpr std::uint64_t kThreadsPerRank = 4;
 constexpr std::uint64_t kLeaderThreadCount = 32;
 constexpr std::uint64_t kLeaderThreadsPerCore = 4;
 constexpr std::uint64_t kPrivateAddressSpaceBytes = std::uint64_t{2} << 30U;  // Beside the shared memory.

@@ -50,9 +50,14 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   loop_state_.job_id = epoch_->get_region().get_settings().job_id;
   ++loop_state_.history->connection_count;
   agreement_ = epoch_->get_region().get_settings().plan.agreement;
+  if (spec_.id != 0) return;
+  // A rank that has closed its communicator is not restarted, and a new process would block in the same way.
+  io_timeout_handler_.emplace(std::bind_front(&CommunicatorState::report_io_timeout, this),
+                              [this] { session_->close(0); });
 }
 
 CommunicatorState::~CommunicatorState() {
+  io_timeout_handler_.reset();
   loop_state_.reporter->set_shared_counts(nullptr);  // A blocked I/O thread may outlive the shared memory.
   session_->close(spec_.id);
 }
@@ -82,6 +87,7 @@ void CommunicatorState::attach() {
     session_->cancel_attachment(spec_.id, error.what());
     throw;
   }
+  has_other_hosts_ = epoch_->get_region().get_settings().host_count > 1;
   extend_timeout(min_timeout_ns_);
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
@@ -127,6 +133,12 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
   } else if (!disk_failure_) {
     disk_failure_.emplace(loop_state_.reporter, LoopSignal::kDiskFailure);
   }
+}
+
+bool CommunicatorState::report_io_timeout(bool has_timeout) {
+  io_timeout_signal_.reset();
+  if (has_timeout) io_timeout_signal_.emplace(loop_state_.reporter, LoopSignal::kDiskFailure);
+  return has_other_hosts_;
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(protocol::ArgumentErrorKind argument_error_kind) {

@@ -14,6 +14,7 @@
 #include "rank/staging_cache.hpp"
 #include "rankscan/options.hpp"
 #include "system/clock.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::runtime {
 
@@ -69,6 +70,7 @@ class CommunicatorState {
 
  private:
   void attach();
+  bool report_io_timeout(bool has_timeout);
   [[nodiscard]] bool may_have_local_input(const Call& call) const;
   void raise_relocation(Relocation relocation);
   protocol::PendingCall& allocate_call(protocol::ArgumentErrorKind argument_error_kind);
@@ -100,6 +102,9 @@ class CommunicatorState {
   detail::LoopState loop_state_;
   Nanoseconds min_timeout_ns_ = 0;
   std::optional<ScopedLoopSignal> disk_failure_;
+  std::atomic<bool> has_other_hosts_ = false;
+  std::optional<ScopedLoopSignal> io_timeout_signal_;   // Only the handler uses it.
+  std::optional<IoTimeoutHandler> io_timeout_handler_;  // Only for the job's communicator.
 };
 
 }  // namespace rankscan::runtime

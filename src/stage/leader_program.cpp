@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "loop/exception_status.hpp"
+#include "system/host_error.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -47,6 +48,9 @@ void LeaderProgram::run_function() {
   } catch (const Error& error) {
     const bool keeps_code = !error.status().ok() && !error.status().is_transient();
     function_failure_ = {keeps_code ? error.status().code() : StatusCode::kInvalidArgument, error.status().message()};
+  } catch (const std::exception& error) {
+    has_host_error_ = is_host_error(error);
+    function_failure_ = loop::convert_current_exception(StatusCode::kInvalidArgument);
   } catch (...) {
     function_failure_ = loop::convert_current_exception(StatusCode::kInvalidArgument);
   }
@@ -155,6 +159,7 @@ void LeaderProgram::run_current_stage(const LeaderContext& context) {
   const ScopedLogBackup backup(needs_backups(context) ? call.log : nullptr, send_log_change);
   records_.push_back({call.description.compute_key(), call.attempt(context)});
   context.rounds.get_activity().has_finished_task = true;
+  context.rounds.withdraw_eviction_request();
   if (needs_backups(context)) context.send_backup(encode_fields(Backup{index, {records_.back()}}));
 }
 
@@ -165,6 +170,7 @@ std::vector<std::byte> LeaderProgram::run_attempt(const LeaderContext& context) 
     context.rounds.get_needs().end_stage(context.group.get_stop_token());
     context.group.throw_if_cancelled();
     resume_function(context.layout->own_host.resources);
+    if (has_host_error_) context.rounds.request_eviction(function_failure_.message());
     if (!function_failure_.ok()) throw input::AgreedError(function_failure_);
     check_same_stage(context);
     LeaderContext stage_context = context;

@@ -72,6 +72,7 @@ class LeaderProgram {
   std::optional<StageCall> call_;
   std::optional<std::vector<std::byte>> result_;
   Status function_failure_;
+  bool has_host_error_ = false;  // As the cause of function_failure_.
   Status final_failure_;
   // On a deputy: how many records it had, and the changes of the next stage's log.
   std::size_t log_backup_index_ = 0;

@@ -8,6 +8,7 @@
 #include "input/set_directory.hpp"
 #include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::stage {
@@ -35,7 +36,7 @@ void synchronise_index_files(const storage::Directory& directory, std::uint64_t 
     if (!file || file->key != key || !name.ends_with(input::kIndexFileSuffix)) continue;
     // Another job may remove its own files meanwhile.
     if (!directory.flush_file(name) && (file->origin_id == origin_id || directory.read_status(name))) {
-      throw std::runtime_error(fmt::format("cannot synchronise {}", directory.get_path(name)));
+      throw HostError(EIO, fmt::format("cannot synchronise {}", directory.get_path(name)));
     }
   }
 }
@@ -127,6 +128,7 @@ void SetBuilder::run_disk_check(const input::LeaderContext& context, const std::
   } catch (const Error& error) {
     throw input::AgreedError(error.status());
   } catch (const std::runtime_error& error) {
+    // Nothing in the input can make a directory fail that has already served this set.
     if (has_started_ && !is_shared_) context.rounds.request_eviction(error.what());
     throw;
   }
@@ -268,8 +270,8 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
       context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1, report = own_report,
                 history = context.network.get_set_history()](const storage::Directory& directory) mutable {
         if (!history->wait_for_removal(directory.get_path(), report.own_origin_id, set.io_timeout)) {
-          throw std::runtime_error(
-              fmt::format("the removal of a data set in {} exceeds the I/O timeout", directory.get_path()));
+          throw HostError(ETIMEDOUT,
+                          fmt::format("the removal of a data set in {} exceeds the I/O timeout", directory.get_path()));
         }
         report.is_directory_absent = !directory.read_status("");
         if (set.is_durable) *records = input::read_set_records(directory);

@@ -19,6 +19,7 @@
 #include "rankscan/recovery.hpp"
 #include "stage/leader_program.hpp"
 #include "storage/format/checksum.hpp"
+#include "system/host_error.hpp"
 
 namespace rankscan {
 namespace stage {
@@ -28,6 +29,9 @@ using Attempt = std::function<std::vector<std::byte>(input::HostRounds&, input::
 
 // The bits of an origin that depend only on the job and the members.
 constexpr std::uint64_t kWriterMask = UINT64_MAX << 40U;
+// Of evictions in a row after which another host has failed before any task has finished. Such an error is of the
+// input, or of a file system that the hosts share.
+constexpr int kMaxFruitlessEvictionCount = 3;
 
 loop::LoopConfiguration describe_configuration(const StageDescription& description) {
   loop::LoopConfiguration configuration{.settings = {{"stage", description.name}}, .has_identity = true};
@@ -57,10 +61,10 @@ class StageRunner {
         description_(description),
         attempt_(attempt),
         network_(input::get_host_network(communicator)),
-        rounds_(
-            communicator, network_->get_client(),
-            {.is_stop_requested = [this] { return is_stop_requested(); },
-             .on_progress = make_progress_callback(description, loop::get_result_log(communicator).get_progress())}) {}
+        rounds_(communicator, network_->get_client(),
+                {.is_stop_requested = [this] { return is_stop_requested(); },
+                 .on_progress = make_progress_callback(description, loop::get_result_log(communicator).get_progress()),
+                 .stage_key = description.compute_key()}) {}
 
   std::vector<std::byte> run_with_recovery() {
     loop::LoopEntry entry(communicator_, describe_configuration(description_), {});
@@ -103,7 +107,7 @@ class StageRunner {
     if (state.is_subgroup) state.reporter->publish_release(ReleaseState::kUnknown);
     const ScopedLoopSignal signal(state.reporter, LoopSignal::kRecoverable);
     const ScopedLoopSignal stage_signal(state.reporter, LoopSignal::kInStage);
-    rounds_.begin_attempt();
+    rounds_.begin_attempt(fruitless_eviction_count_ < kMaxFruitlessEvictionCount);
     is_in_attempt_ = true;
     try {
       if (description_.check_arguments) description_.check_arguments();
@@ -115,6 +119,9 @@ class StageRunner {
     } catch (const input::AgreedError& error) {
       agreed_message_ = error.status().message();
       if (description_.on_agreed_error) description_.on_agreed_error();
+      throw;
+    } catch (const std::exception& error) {
+      if (is_host_error(error)) rounds_.request_eviction(error.what());
       throw;
     }
     is_in_attempt_ = false;
@@ -129,6 +136,13 @@ class StageRunner {
     const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
     const bool has_finished_task = rounds_.get_activity().has_finished_task.exchange(false);
     const bool has_run_task = rounds_.get_activity().has_run_task.exchange(false);
+    const std::uint64_t eviction_count = communicator_.get_eviction_count();
+    const bool follows_eviction = std::exchange(eviction_count_, eviction_count) != eviction_count;
+    if (has_finished_task || !is_requested) {
+      fruitless_eviction_count_ = 0;
+    } else if (follows_eviction) {
+      ++fruitless_eviction_count_;
+    }
     timeouts_.record_hosts(detail::get_loop_state(communicator_).host_set_id);
     // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it. Only a
     // leader knows that.
@@ -153,6 +167,8 @@ class StageRunner {
   bool is_in_attempt_ = false;
   std::optional<std::string> agreed_message_;
   loop::AttemptCounter timeouts_;
+  std::uint64_t eviction_count_ = communicator_.get_eviction_count();  // At the latest failure.
+  int fruitless_eviction_count_ = 0;
 };
 
 }  // namespace

@@ -60,10 +60,6 @@ class TaskLog {
   }
   [[nodiscard]] bool needs_any_task() const;
 
-  // Only of this process: its request for an eviction after a task's disk error. It lasts through the recovery, as the
-  // log does.
-  [[nodiscard]] std::shared_ptr<ScopedLoopSignal>& get_disk_signal() noexcept { return disk_signal_; }
-
  private:
   friend class ScopedLogBackup;
   struct Backup;
@@ -80,7 +76,6 @@ class TaskLog {
   Version version_;
   std::vector<TaskEntry> entries_;
   TaskOutcome failure_;
-  std::shared_ptr<ScopedLoopSignal> disk_signal_;
   std::function<void(std::vector<std::byte>)> send_backup_;
 };
 

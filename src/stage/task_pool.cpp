@@ -1,15 +1,13 @@
 #include "stage/task_pool.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cerrno>
-#include <system_error>
 #include <utility>
 
 #include "input/host_thread.hpp"
 #include "input/task_stop_token.hpp"
 #include "loop/exception_status.hpp"
 #include "rankscan/recovery.hpp"
+#include "system/host_error.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -20,12 +18,6 @@ constexpr std::chrono::milliseconds kLookaheadTime{100};
 constexpr int kLongTaskFactor = 10;
 constexpr std::size_t kMaxReportBytes = std::size_t{1} << 20U;
 constexpr std::uint64_t kMaxLookaheadCount = std::uint64_t{1} << 16U;
-
-bool is_disk_error(const std::error_code& code) {
-  // With the last two, ext4 and XFS report corrupt metadata.
-  constexpr std::array kDiskErrors{ENOSPC, EDQUOT, EROFS, EIO, EUCLEAN, EBADMSG};
-  return std::ranges::any_of(kDiskErrors, [&](int error) { return code.value() == error; });
-}
 
 }  // namespace
 
@@ -40,15 +32,15 @@ TaskPool::~TaskPool() {
   task_added_.notify_all();
 }
 
-std::vector<std::uint64_t> TaskPool::begin_attempt(bool recovers_from_disk_errors) {
+std::vector<std::uint64_t> TaskPool::begin_attempt(bool recovers_from_host_errors) {
   const std::scoped_lock lock(mutex_);
   ++attempt_count_;
   queue_.clear();
   reported_count_ = refill_length_ = 0;
   returned_tasks_.clear();
   recovery_request_.reset();
-  disk_error_.reset();
-  recovers_from_disk_errors_ = recovers_from_disk_errors;
+  host_error_.reset();
+  recovers_from_host_errors_ = recovers_from_host_errors;
   std::vector<std::uint64_t> task_indices;
   task_indices.reserve(running_tasks_.size() + outcomes_.size());
   for (const auto& [task_index, stop_source] : running_tasks_) task_indices.push_back(task_index);
@@ -82,6 +74,11 @@ void TaskPool::cancel_tasks(std::size_t begin_index, std::size_t end_index) {
 bool TaskPool::is_running(std::size_t task_index) {
   const std::scoped_lock lock(mutex_);
   return running_tasks_.contains(task_index);
+}
+
+bool TaskPool::has_running_task() {
+  const std::scoped_lock lock(mutex_);
+  return !running_tasks_.empty();
 }
 
 bool TaskPool::needs_report() const {
@@ -130,14 +127,14 @@ PoolReport TaskPool::make_report(std::chrono::nanoseconds call_time) {
     is_blocked_ = true;
   }
   report.busy_count =
-      queue_.size() + running_tasks_.size() + (disk_error_ ? 1 : 0) + outcomes_.size() - reported_count_;
+      queue_.size() + running_tasks_.size() + (host_error_ ? 1 : 0) + outcomes_.size() - reported_count_;
   report.demand = make_demand(call_time);
   return report;
 }
 
-std::optional<std::string> TaskPool::get_disk_error() {
+std::optional<std::string> TaskPool::get_host_error() {
   const std::scoped_lock lock(mutex_);
-  return disk_error_;
+  return host_error_;
 }
 
 void TaskPool::acknowledge_outcomes(std::size_t count) {
@@ -167,7 +164,7 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
   const Clock::time_point start_time = Clock::now();
   TaskOutcome outcome{task_index};
   Status failure;
-  bool has_disk_error = false;
+  bool has_host_error = false;
   input::get_task_stop_token() = stop_token;
   try {
     outcome.result = run_task_({task_index, thread_index, thread_count_, stop_token});
@@ -175,9 +172,9 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
     failure = {StatusCode::kTimeout, request.what()};
   } catch (const Error& error) {
     failure = error.status().ok() ? Status(StatusCode::kInvalidArgument, error.what()) : error.status();
-  } catch (const std::system_error& error) {
+  } catch (const std::exception& error) {
     failure = loop::convert_current_exception(StatusCode::kInvalidArgument);
-    has_disk_error = is_disk_error(error.code());
+    has_host_error = is_host_error(error);
   } catch (...) {
     failure = loop::convert_current_exception(StatusCode::kInvalidArgument);
   }
@@ -187,8 +184,8 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
   running_tasks_.erase(task_index);
   busy_time_ += duration;
   is_blocked_ = false;
-  if (has_disk_error && recovers_from_disk_errors_ && !stop_token.stop_requested()) {
-    disk_error_ = failure.message();  // The next attempt assigns the task again.
+  if (has_host_error && recovers_from_host_errors_ && !stop_token.stop_requested()) {
+    host_error_ = failure.message();  // The next attempt assigns the task again.
   } else if (stop_token.stop_requested() || failure.is_transient()) {
     returned_tasks_.push_back(task_index);
     // The recovery that has begun this attempt may have removed the cause.

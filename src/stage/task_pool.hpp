@@ -45,19 +45,20 @@ class TaskPool {
   ~TaskPool();
 
   // Drops the tasks that have not started. Returns the others whose outcomes are not acknowledged. If
-  // `recovers_from_disk_errors`, such an error of a task is a transient failure.
-  std::vector<std::uint64_t> begin_attempt(bool recovers_from_disk_errors);
+  // `recovers_from_host_errors`, such an error of a task is a transient failure.
+  std::vector<std::uint64_t> begin_attempt(bool recovers_from_host_errors);
   void add_tasks(std::span<const std::size_t> task_indices);
   void cancel_tasks(std::size_t begin_index, std::size_t end_index);
   [[nodiscard]] bool is_running(std::size_t task_index);
+  [[nodiscard]] bool has_running_task();
 
   // Returns once the pool needs tasks and has news, has no task at all, or a task has thrown. Otherwise it returns
   // after kReportInterval, or at a stop request.
   void wait_for_report(const std::stop_token& stop_token);
   // The answer takes about `call_time`. Throws the RecoveryRequest of a task of this attempt.
   PoolReport make_report(std::chrono::nanoseconds call_time);
-  // The message of such a transient disk error in this attempt, if any.
-  [[nodiscard]] std::optional<std::string> get_disk_error();
+  // The message of such a transient host error in this attempt, if any.
+  [[nodiscard]] std::optional<std::string> get_host_error();
   // This leader's log has the first outcomes.
   void acknowledge_outcomes(std::size_t count);
 
@@ -89,10 +90,10 @@ class TaskPool {
   std::chrono::nanoseconds busy_time_{};
   std::vector<std::uint64_t> returned_tasks_;
   std::optional<std::string> recovery_request_;
-  std::optional<std::string> disk_error_;
+  std::optional<std::string> host_error_;
   std::optional<std::chrono::nanoseconds> mean_duration_;  // Of recent tasks.
   std::uint64_t attempt_count_ = 0;
-  bool recovers_from_disk_errors_ = false;
+  bool recovers_from_host_errors_ = false;
   bool is_blocked_ = false;  // It has returned its queue, and no task has ended since.
   bool has_new_failure_ = false;
   bool is_closing_ = false;

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "rankscan/recovery.hpp"
 #include "stage/stage.hpp"
-#include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -56,7 +56,7 @@ TaskOffer TaskRunner::make_offer(const LeaderContext& context) {
                                                                    input::count_host_cores(resources);
   if (!pool_) pool_.emplace(run_task_, thread_count, resources);
   TaskOffer offer{.localities = {{tasks_.size()}},
-                  .started_tasks = pool_->begin_attempt(context.layout->leaders.size() > 1 && !log_.get_disk_signal())};
+                  .started_tasks = pool_->begin_attempt(context.rounds.can_request_eviction())};
   if (std::ranges::any_of(tasks_, [](const Task& task) { return task.cost != 1; })) {
     for (const Task& task : tasks_) offer.costs.push_back(task.cost);
   }
@@ -126,6 +126,10 @@ void TaskRunner::apply_reply(const LeaderContext& context, const TaskReply& repl
   pool.add_tasks(reply.task_indices);
   pool.cancel_tasks(reply.end_index, SIZE_MAX);
   for (const std::size_t index : reply.cancelled_tasks) pool.cancel_tasks(index, index + 1);
+  // The stage waits only for the end of this host's cancelled tasks, so it does not wait for their whole timeout.
+  if (reply.end_index == 0 && pool.has_running_task()) {
+    if (const std::optional<std::string> warning = find_slow_operation()) context.rounds.request_eviction(*warning);
+  }
   if (reply.counts) report_progress(context, *reply.counts, false);
 }
 
@@ -159,15 +163,6 @@ bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
   return true;
 }
 
-// If the host keeps its ranks in the recovery, the next such error fails the stage.
-void TaskRunner::request_eviction_after_disk_error(const LeaderContext& context) {
-  const std::optional<std::string> error = pool_.value().get_disk_error();
-  if (!error) return;
-  log_.get_disk_signal() = std::make_shared<ScopedLoopSignal>(context.rounds.get_reporter(), LoopSignal::kDiskFailure);
-  print_diagnostic("warning: " + *error);
-  throw RecoveryRequest(*error);
-}
-
 void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportCallback& on_report) {
   service_time_ = Clock::now();
   context.group.get_work_meter().begin_stage();
@@ -181,7 +176,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
   bool has_last_message = false;
   bool is_idle = false;
   while (true) {
-    request_eviction_after_disk_error(context);
+    if (const std::optional<std::string> error = pool.get_host_error()) context.rounds.request_eviction(*error);
     if (on_report) on_report(is_idle);
     // A host that has just become idle gets its reply at once, so that `on_report` need not wait.
     const bool may_wait = is_idle || offer.has_value() || !on_report;
@@ -222,7 +217,6 @@ void TaskRunner::run_tasks(const LeaderContext& context, const ReportCallback& o
   }
   context.rounds.set_wait({});
   pool_.reset();
-  log_.get_disk_signal().reset();
   if (const TaskOutcome& failure = log_.get_failure(); failure.code != StatusCode::kOk) {
     throw input::AgreedError(failure.code, failure.message);
   }
@@ -232,7 +226,14 @@ void TaskRunner::wait_for_commits(const LeaderContext& context, bool are_errors_
   const auto messages = context.group.gather_reports<std::string>([&]() -> std::optional<std::string> {
     if (!commit_.valid()) return "";
     if (commit_.wait_for(input::kLeaderPollInterval) != std::future_status::ready) return std::nullopt;
-    return commit_.get();
+    try {
+      commit_.get();
+      return "";
+    } catch (const std::exception& error) {
+      const std::string message = fmt::format("cannot commit the stage \"{}\": {}", options_.stage, error.what());
+      if (is_host_error(error) && !are_errors_ignored) context.rounds.request_eviction(message);
+      return message;
+    }
   });
   for (const std::string& message : messages) {
     if (!message.empty() && !are_errors_ignored) throw input::AgreedError(StatusCode::kInvalidArgument, message);
@@ -243,12 +244,7 @@ void TaskRunner::commit_results(const LeaderContext& context, std::vector<TaskRe
   commit_ = std::async(std::launch::async,
                        [this, resources = context.layout->own_host.resources, results = std::move(results)] {
                          input::enter_host_thread(resources);
-                         try {
-                           options_.commit_results(results);
-                           return std::string();
-                         } catch (const std::exception& error) {
-                           return fmt::format("cannot commit the stage \"{}\": {}", options_.stage, error.what());
-                         }
+                         options_.commit_results(results);
                        });
   wait_for_commits(context, false);
 }

@@ -40,7 +40,6 @@ class TaskRunner {
   void apply_reply(const input::LeaderContext& context, const TaskReply& reply);
   // Returns true for the last message.
   bool apply_message(const input::LeaderContext& context, Bytes bytes);
-  void request_eviction_after_disk_error(const input::LeaderContext& context);
   void report_progress(const input::LeaderContext& context, const TaskCounts& counts, bool is_last);
   void report_unavailable_tasks(const input::LeaderContext& context, const TaskCoordinator& coordinator) const;
   void wait_for_commits(const input::LeaderContext& context, bool are_errors_ignored);
@@ -58,7 +57,7 @@ class TaskRunner {
   std::optional<Nanoseconds> wait_deadline_;
   bool follows_data_set_ = false;  // Valid once localities_ is ready.
   std::future<std::vector<LocalityRun>> localities_;
-  std::future<std::string> commit_;  // An error message, or none.
+  std::future<void> commit_;
   std::optional<TaskPool> pool_;
 };
 

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "system/file_io.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan {
 namespace {
@@ -29,7 +30,7 @@ template <typename Transfer>
 std::size_t transfer_all(std::size_t size, const char* action, const std::string& name, const Transfer& transfer) {
   std::size_t done = 0;
   while (done < size) {
-    const file_io::Result count = transfer(done);
+    const file_io::Result count = run_file_operation(action, name, [&] { return transfer(done); });
     if (count == 0) {
       break;
     }
@@ -49,6 +50,7 @@ void write_all(std::size_t size, const std::string& name, const Transfer& transf
 }
 
 struct stat read_status(int descriptor, const std::string& name) {
+  const WatchedOperation operation("get the status of", name);
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) {
     throw_file_error("get the status of", name);
@@ -75,6 +77,7 @@ bool is_page_resident(int descriptor, std::uint64_t offset) {
 // Calls `transfer` once with O_DIRECT, and returns its byte count. That is 0 if the file system refuses it.
 template <typename Transfer>
 std::size_t transfer_directly(int descriptor, const char* action, const std::string& name, const Transfer& transfer) {
+  const WatchedOperation operation(action, name);
   const int flags = ::fcntl(descriptor, F_GETFL);
   if (::fcntl(descriptor, F_SETFL, flags | O_DIRECT) != 0) return 0;
   const file_io::Result result = transfer();
@@ -87,7 +90,13 @@ std::size_t transfer_directly(int descriptor, const char* action, const std::str
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
 
+// A network file system writes the dirty pages in close().
+File::~File() {
+  if (descriptor_.is_open()) run_file_operation("close", name_, [this] { descriptor_ = {}; });
+}
+
 File File::open_with_flags(const std::filesystem::path& path, int flags) {
+  const WatchedOperation operation("open", path);
   const auto descriptor = static_cast<int>(file_io::open_file(path.c_str(), flags));
   if (descriptor < 0) {
     throw_file_error((flags & O_EXCL) != 0 ? "create" : "open", path.native(), -descriptor);
@@ -108,12 +117,14 @@ File File::create_linkable(const std::filesystem::path& directory) {
 }
 
 bool File::try_link(const std::filesystem::path& path) {
+  const WatchedOperation operation("create", path);
   if (::linkat(AT_FDCWD, get_descriptor_path().c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) return false;
   name_ = path.string();
   return true;
 }
 
 File File::create_unnamed(const std::filesystem::path& directory) {
+  const WatchedOperation operation("create a temporary file in", directory);
   std::string name = fmt::format("a temporary file in {}", directory.string());
   std::string path = (directory / "rankscan-XXXXXX").string();
   const int descriptor = ::mkostemp(path.data(), O_CLOEXEC);  // O_TMPFILE is not available on NFS.
@@ -174,6 +185,7 @@ std::size_t File::read_at_directly(std::uint64_t offset, std::span<std::byte> bu
 
 // The second test is needed only for a file that this user may not write. If it misses, it loads the page.
 bool File::is_cached(std::uint64_t offset) const noexcept {
+  const WatchedOperation operation("read", name_);
   if (!is_page_resident(descriptor_.get(), offset)) return false;
   std::byte byte{};
   const iovec vector{&byte, 1};
@@ -199,9 +211,13 @@ void File::write_next(std::span<const std::byte> bytes) {
             [&](std::size_t done) { return file_io::write_next(descriptor_.get(), bytes.subspan(done)); });
 }
 
-void File::drop_cached_pages() const noexcept { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+void File::drop_cached_pages() const noexcept {
+  const WatchedOperation operation("drop the cached pages of", name_);
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
 
 bool File::try_lock() const noexcept {
+  const WatchedOperation operation("lock", name_);
   return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
@@ -209,28 +225,33 @@ void File::prefetch_range(std::uint64_t offset, std::uint64_t size) const noexce
   // Linux shortens one hint to the larger of the device's request size and its read-ahead size.
   constexpr std::uint64_t kMaxHintBytes = 1 << 20;
   for (std::uint64_t done = 0; done < size; done += kMaxHintBytes) {
+    const WatchedOperation operation("read", name_);
     ::posix_fadvise(descriptor_.get(), static_cast<off_t>(offset + done),
                     static_cast<off_t>(std::min(size - done, kMaxHintBytes)), POSIX_FADV_WILLNEED);
   }
 }
 
 void File::start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept {
+  const WatchedOperation operation("write", name_);
   file_io::start_writeback(descriptor_.get(), offset, size);
 }
 
 void File::truncate(std::uint64_t size) {
+  const WatchedOperation operation("truncate", name_);
   if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) {
     throw_file_error("truncate", name_);
   }
 }
 
 void File::sync() const {
+  const WatchedOperation operation("synchronise", name_);
   if (const file_io::Result result = file_io::sync_file(descriptor_.get()); result < 0) {
     throw_file_error("synchronise", name_, -result);
   }
 }
 
 void File::sync_file_system() const {
+  const WatchedOperation operation("synchronise the file system of", name_);
   if (::syncfs(descriptor_.get()) != 0) {
     throw_file_error("synchronise the file system of", name_);
   }

@@ -1,4 +1,4 @@
-// An open file. Every failure is a std::system_error that names the file.
+// An open file. Every failure is a std::system_error that names the file, and every call is a WatchedOperation.
 #pragma once
 
 #include <cstddef>
@@ -34,6 +34,10 @@ class File {
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
   [[nodiscard]] static File create_new(const std::filesystem::path& path);
+
+  File(File&&) noexcept = default;
+  File& operator=(File&&) noexcept = default;
+  ~File();
 
   [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
   [[nodiscard]] std::uint64_t get_size() const;

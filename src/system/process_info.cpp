@@ -147,6 +147,10 @@ bool has_runnable_thread(pid_t process) {
   return false;
 }
 
+bool is_thread_runnable(pid_t thread) {
+  return read_status_file(fmt::format("/proc/self/task/{}/stat", thread)).state == 'R';
+}
+
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   ::gethostname(name.data(), name.size() - 1);

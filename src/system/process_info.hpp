@@ -60,6 +60,8 @@ bool has_other_terminal(pid_t process);
 bool is_process_stopped(pid_t process);
 // A thread runs, or waits for a core.
 bool has_runnable_thread(pid_t process);
+// The same for one thread of the calling process.
+bool is_thread_runnable(pid_t thread);
 // Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a
 // debugger or a leak checker attaches, which then waits forever.
 void continue_stopped_processes();

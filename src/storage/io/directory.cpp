@@ -8,6 +8,7 @@
 #include <system_error>
 #include <utility>
 
+#include "system/io_deadline.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::storage {
@@ -24,7 +25,8 @@ FileSystem::Result Directory::run_operation(const char* verb, const std::string&
   if (watchdog_) watchdog_->begin_operation(verb, path);
   const auto end_operation = [](IoWatchdog* watchdog) { watchdog->end_operation(); };
   const std::unique_ptr<IoWatchdog, decltype(end_operation)> guard(watchdog_.get(), end_operation);
-  const FileSystem::Result result = call(*file_system_);
+  const FileSystem::Result result =
+      watchdog_ ? call(*file_system_) : run_file_operation(verb, path, [&] { return call(*file_system_); });
   if (result < 0 && result != -allowed_error) {
     throw std::system_error(static_cast<int>(-result), std::generic_category(),
                             fmt::format("cannot {} {}", verb, path));
@@ -50,7 +52,8 @@ DirectoryFile& DirectoryFile::operator=(DirectoryFile&& other) noexcept {
 }
 
 DirectoryFile::~DirectoryFile() {
-  if (descriptor_ >= 0) directory_->file_system_->close_file(descriptor_);
+  // Any thread may close it, whereas the directory's watchdog serves one.
+  if (descriptor_ >= 0) run_file_operation("close", path_, [&] { directory_->file_system_->close_file(descriptor_); });
 }
 
 std::size_t DirectoryFile::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
@@ -66,6 +69,7 @@ std::size_t DirectoryFile::read_at(std::uint64_t offset, std::span<std::byte> bu
 }
 
 void DirectoryFile::start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept {
+  const WatchedOperation operation("read", path_);
   directory_->file_system_->start_read(descriptor_, offset, byte_count);
 }
 
@@ -179,6 +183,12 @@ void Directory::create() const {
   }
   // Another process may have created the directory, and been killed before this.
   parent.sync();
+}
+
+void Directory::create_temporary() const {
+  if (read_status("")) return;
+  Directory(*file_system_, path_.parent_path(), watchdog_).create_temporary();
+  run_operation("create", path_, EEXIST, [&](FileSystem& file_system) { return file_system.create_directory(path_); });
 }
 
 std::optional<DirectoryFile> Directory::create_file(std::string_view name) const {

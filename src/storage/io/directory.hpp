@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "storage/io/file_system.hpp"
-#include "storage/io/io_watchdog.hpp"
 #include "system/file_io.hpp"
+#include "system/io_watchdog.hpp"
 #include "system/mount_table.hpp"
 
 namespace rankscan::storage {
@@ -80,6 +80,8 @@ class Directory {
 
   // Creates the directory and its ancestors, durably.
   void create() const;
+  // The same, but a power failure may undo it.
+  void create_temporary() const;
   // Returns nullopt if the file exists.
   [[nodiscard]] std::optional<DirectoryFile> create_file(std::string_view name) const;
   // For a file that this process has created. Returns nullopt if it is missing.

@@ -6,11 +6,12 @@
 #include <deque>
 #include <exception>
 #include <mutex>
-#include <stdexcept>
 #include <utility>
 #include <vector>
 
 #include "base/assert.hpp"
+#include "system/host_error.hpp"
+#include "system/io_deadline.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::storage {
@@ -94,8 +95,13 @@ bool IoThread::try_wait_for_task(Ticket ticket, std::chrono::nanoseconds timeout
 
 std::exception_ptr IoThread::find_failure() const {
   if (!watchdog_->check_operation())
-    return std::make_exception_ptr(std::runtime_error(watchdog_->get_timeout_message()));
+    return std::make_exception_ptr(HostError(ETIMEDOUT, watchdog_->get_timeout_message()));
+  const std::optional<IoTimeout> timeout = find_io_timeout();
   const std::scoped_lock lock(queue_->mutex);
+  // The task may be in a WatchedOperation.
+  if (!queue_->error && queue_->is_running_task && timeout && timeout->is_final) {
+    queue_->error = std::make_exception_ptr(HostError(ETIMEDOUT, timeout->message));
+  }
   return queue_->error;
 }
 
@@ -105,6 +111,7 @@ void IoThread::throw_if_failed() const {
 
 void IoThread::run_tasks(TaskQueue& queue) {
   block_signals();
+  set_blocked_thread_policy(BlockedThreadPolicy::kAbandon);
   std::unique_lock lock(queue.mutex);
   while (!queue.error) {
     queue.submission.wait(lock, [&] { return queue.is_closed || !queue.tasks.empty(); });

@@ -9,7 +9,7 @@
 
 #include "context/host_description.hpp"
 #include "context/loop_reporter.hpp"
-#include "storage/io/io_watchdog.hpp"
+#include "system/io_watchdog.hpp"
 
 namespace rankscan::storage {
 

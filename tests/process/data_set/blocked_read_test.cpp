@@ -1,4 +1,4 @@
-// Waits for a disk or for a copy that no timeout or other host ends. See journal/bugs/tests/open-bugs.md.
+// Waits for a disk or for a copy, which a timeout or another host must end.
 #include <gtest/gtest-spi.h>
 
 #include <csignal>
@@ -8,34 +8,36 @@
 namespace rankscan::test {
 namespace {
 
-class KnownIssueDataSetWait : public HostDirectories {
+class DataSetWait : public HostDirectories {
  protected:
   void start_program(const std::string& options, const std::string& mode, int host = 0) {
     start_command(host, fmt::format("run {} -- {} {}", options, get_program_path("blocked_read_rank"), mode));
   }
 
-  // With the program's io_timeout of 1 s, a warning is due after a sixth of that.
-  void expect_silent_hang(const PathFault& fault, const std::string& mode) {
+  // The operation is still blocked when the launcher exits.
+  void expect_timeout(const PathFault& fault, const std::string& mode, const std::string& operation) {
     if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
     set_fault({0}, fault);
     start_program("-n 1", mode);
-    ASSERT_TRUE(wait_for_fault());
-    const bool has_warning = wait_until([&] { return has_message(0, "set"); }, std::chrono::seconds(3));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_warning), "has_warning");
-    remove(get_marker_path());
-    EXPECT_FALSE(wait_for_host(0).has_timed_out);
+    const ProcessResult result = wait_for_host(0);
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_TRUE(result.standard_error.find(operation + " " + get_path(0, "set").string() +
+                                           ", which exceeds the I/O timeout") != std::string::npos)
+        << result;
   }
 };
 
-TEST_F(KnownIssueDataSetWait, ABlockedCreationOfATemporarySetsDirectoryIsReported) {
-  expect_silent_hang({"block", "mkdir", "set", "blocked_read_rank"}, "temporary");
+TEST_F(DataSetWait, ABlockedCreationOfATemporarySetsDirectoryTimesOut) {
+  expect_timeout({"block", "mkdir", "set", "blocked_read_rank"}, "temporary", "to create");
 }
 
-TEST_F(KnownIssueDataSetWait, ABlockedReadOfALoopsInputIsReported) {
+TEST_F(DataSetWait, ABlockedReadOfALoopsInputTimesOut) {
   start_program("-n 1", "write");
   ASSERT_EQ(wait_for_host(0).exit_status, 0);
-  expect_silent_hang({"block", "pread", ".cells"}, "loop");
+  expect_timeout({"block", "pread", ".cells"}, "loop", "to read the data set in");
 }
+
+using KnownIssueDataSetWait = DataSetWait;
 
 TEST_F(KnownIssueDataSetWait, AReadInRunStageGetsTheOnlyCopyFromAHostThatHasReturnedWithoutRanks) {
   for (const int host : {0, 1, 2}) {

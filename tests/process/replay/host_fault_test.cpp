@@ -40,11 +40,6 @@ class KnownIssueHostFault : public HostDirectories {
   }
 };
 
-TEST_F(KnownIssueHostFault, ABlockedWriteInTheConversionIsReported) {
-  set_fault(kHosts, {"block", "write", "events.tmp/rows/"});
-  expect_silent_hang(kCsvNight, "events.tmp/rows");
-}
-
 TEST_F(KnownIssueHostFault, ABlockedWriteInTheExportIsReported) {
   set_fault(kHosts, {"block", "write", "/export/"});
   expect_silent_hang(kCsvNight, "export/");
@@ -57,11 +52,6 @@ TEST_F(KnownIssueHostFault, AFullDiskAtTheStartOfTheExportCostsOnlyItsHost) {
 
 TEST_F(KnownIssueHostFault, AFullDiskForTheClosingFileCostsOnlyItsHost) {
   set_fault({1}, {kNoSpace, "open", ".rankscan-", "replay-worker"});
-  expect_failed_job(kNight, "No space left on device");
-}
-
-TEST_F(KnownIssueHostFault, AFullDiskAtTheStartOfADataSetCostsOnlyTheFirstHost) {
-  set_fault({0}, {kNoSpace, "mkdir", "events.tmp/stage-"});
   expect_failed_job(kNight, "No space left on device");
 }
 

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <string>
 
-namespace rankscan::storage {
+namespace rankscan {
 
 class IoWatchdog {
  public:
@@ -14,12 +14,16 @@ class IoWatchdog {
   // For the thread that does the I/O. `verb` is a string literal, and `path` stays valid until end_operation().
   void begin_operation(const char* verb, const std::string& path);
   void end_operation();
+  // The time since the latest check does not count as blocked.
+  void skip_time();
 
   // For the watching thread. Reports a slow operation on standard error, and returns false once one has exceeded
   // the timeout.
   [[nodiscard]] bool check_operation();
   // Requires that check_operation() has returned false.
   [[nodiscard]] const std::string& get_timeout_message() const noexcept { return timeout_message_; }
+  // Of the current operation, if check_operation() has printed one.
+  [[nodiscard]] const std::string& get_warning() const noexcept { return warning_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -30,8 +34,8 @@ class IoWatchdog {
   const std::string* path_ = nullptr;
   Clock::time_point check_time_;
   std::chrono::nanoseconds blocked_time_{};
-  bool is_reported_ = false;
+  std::string warning_;
   std::string timeout_message_;
 };
 
-}  // namespace rankscan::storage
+}  // namespace rankscan

@@ -1,4 +1,4 @@
-#include "storage/io/io_watchdog.hpp"
+#include "system/io_watchdog.hpp"
 
 #include <fmt/core.h>
 #include <sys/utsname.h>
@@ -8,7 +8,7 @@
 
 #include "system/diagnostic.hpp"
 
-namespace rankscan::storage {
+namespace rankscan {
 namespace {
 
 constexpr int kWarningTimeDivisor = 6;
@@ -21,12 +21,17 @@ void IoWatchdog::begin_operation(const char* verb, const std::string& path) {
   path_ = &path;
   check_time_ = Clock::now();
   blocked_time_ = {};
-  is_reported_ = false;
+  warning_.clear();
 }
 
 void IoWatchdog::end_operation() {
   const std::scoped_lock lock(mutex_);
   verb_ = nullptr;
+}
+
+void IoWatchdog::skip_time() {
+  const std::scoped_lock lock(mutex_);
+  check_time_ = Clock::now();
 }
 
 bool IoWatchdog::check_operation() {
@@ -39,7 +44,7 @@ bool IoWatchdog::check_operation() {
   const bool was_slow = blocked_time_ >= warning_time;
   blocked_time_ += std::min<std::chrono::nanoseconds>(now - check_time_, warning_time);
   check_time_ = now;
-  if (!was_slow || (is_reported_ && blocked_time_ < timeout_)) return true;
+  if (!was_slow || (!warning_.empty() && blocked_time_ < timeout_)) return true;
 
   utsname system{};
   ::uname(&system);
@@ -49,9 +54,9 @@ bool IoWatchdog::check_operation() {
     timeout_message_ = message + ", which exceeds the I/O timeout";
     return false;
   }
-  is_reported_ = true;
+  warning_ = message;
   print_diagnostic(message);
   return true;
 }
 
-}  // namespace rankscan::storage
+}  // namespace rankscan

@@ -1,0 +1,61 @@
+// A fault of one host's disk before the export costs only time.
+#include <gmock/gmock.h>
+
+#include "replay/host_directories.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+const std::vector<int> kHosts{0, 1, 2};
+const std::string kNight = "replay -n 3 --steps 10 --output output --closing closing.csv --trades a.csv b.csv c.csv";
+
+// All hosts have all trade files.
+class ConversionFault : public HostDirectories {
+ protected:
+  void SetUp() override {
+    if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+    for (const int file : {0, 1, 2})
+      write_file(kHosts, fmt::format("{:c}.csv", 'a' + file), make_trades(file * 10'000));
+  }
+
+  // All launchers exit while the fault lasts. Returns their standard error.
+  std::string expect_right_books(const std::string& options = "") {
+    const ProcessResult result = run_on_hosts(kHosts, kNight + options);
+    EXPECT_TRUE(exists(get_marker_path())) << result;
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_FALSE(result.has_timed_out) << result;
+    write_file({3}, "a.csv", make_trades(0));
+    write_file({3}, "b.csv", make_trades(10'000));
+    write_file({3}, "c.csv", make_trades(20'000));
+    EXPECT_EQ(run_on_machine("replay -n 1 --closing closing.csv --trades a.csv b.csv c.csv", 3).exit_status, 0);
+    const auto has_books = [&](int host) {
+      return exists(get_path(host, "closing.csv")) &&
+             read_file(get_path(host, "closing.csv")) == read_file(get_path(3, "closing.csv"));
+    };
+    EXPECT_GE(std::ranges::count_if(kHosts, has_books), 2) << result;
+    return result.standard_error;
+  }
+};
+
+TEST_F(ConversionFault, ABlockedWriteEvictsItsHost) {
+  set_fault(kHosts, {"block", "write", "events.tmp/rows/"});
+  EXPECT_THAT(expect_right_books(" --io-timeout 6s"),
+              testing::ContainsRegex("has waited .* s to write .*events.tmp/rows"));
+}
+
+TEST_F(ConversionFault, ABlockedWriteFailsAJobOfOneHost) {
+  set_fault({0}, {"block", "write", "events.tmp/rows/"});
+  const ProcessResult result = run_on_machine(kNight + " --io-timeout 2s");
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("which exceeds the I/O timeout"));
+}
+
+TEST_F(ConversionFault, AFullDiskAtTheStartOfADataSetCostsOnlyTheFirstHost) {
+  set_fault({0}, {std::to_string(ENOSPC), "mkdir", "events.tmp/stage-"});
+  EXPECT_THAT(expect_right_books(), HasSubstr("No space left on device"));
+}
+
+}  // namespace
+}  // namespace rankscan::test
