@@ -15,8 +15,10 @@ bool is_host_error(const std::exception& error) noexcept {
     return true;
   }
   const auto* const system_error = dynamic_cast<const std::system_error*>(&error);
-  return system_error != nullptr &&
-         std::ranges::any_of(kHostErrors, [&](int number) { return system_error->code() == std::errc(number); });
+  if (system_error == nullptr) return false;
+  const std::error_code& code = system_error->code();
+  return (code.category() == std::generic_category() || code.category() == std::system_category()) &&
+         std::ranges::count(kHostErrors, code.value()) != 0;
 }
 
 }  // namespace rankscan
