@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "base/hash_avx2.hpp"
 #include "base/instruction_set.hpp"
@@ -15,6 +16,14 @@ namespace rankscan::replay {
 
 [[nodiscard]] inline std::uint64_t hash_bytes(std::span<const std::byte> bytes, std::uint64_t seed = 0) noexcept {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+using Hash128 = std::pair<std::uint64_t, std::uint64_t>;
+
+// For a hash that replaces its bytes in a comparison.
+[[nodiscard]] inline Hash128 hash_bytes_128(std::span<const std::byte> bytes) noexcept {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.high64, hash.low64};
 }
 
 // Equal to hash_bytes, and faster for kilobytes.

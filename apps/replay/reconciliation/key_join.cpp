@@ -6,12 +6,13 @@
 #include <array>
 #include <cstdlib>
 #include <map>
-#include <set>
 #include <tuple>
 
+#include "base/field_codec.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
+#include "replay/reconciliation/correction_history.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
@@ -29,9 +30,18 @@ bool defines_key(const Row& row) { return !row.key.empty() && row.key != row.ame
 
 auto get_compared_values(const Row& row) {
   const Event& event = row.event;
-  return std::tuple(row.action, event.book, event.kind, event.quantity, event.price, event.fee_kind, event.declared_fee,
-                    row.amendment.referenced_key);
+  return std::tie(row.action, event.book, event.kind, event.quantity, event.price, event.fee_kind, event.declared_fee,
+                  row.amendment.referenced_key);
 }
+
+// What a repetition of the row has too.
+struct RowIdentity {
+  const Row& row;
+
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(get_compared_values(self.row), std::tie(self.row.key, self.row.time.nanoseconds));
+  }
+};
 
 // A time or a currency that only one row states is no difference.
 bool has_equal_values(const Row& left, const Row& right) {
@@ -343,15 +353,13 @@ class KeyJoin {
     output_.add_link({correction_index, ChainLink::Kind::kLaterAmendment, row_index});
   }
 
-  static auto get_identity(const Row& row) {
-    return std::tuple(get_compared_values(row), row.key, row.time.nanoseconds);
-  }
+  static Hash128 hash_identity(const Row& row) { return hash_bytes_128(encode_fields(RowIdentity{row})); }
 
   // The rows of one trade so far.
   struct TradeState {
     Row trade;
     Row latest = trade;
-    std::set<std::string> correction_keys{};
+    CorrectionHistory corrections{};
     bool is_ambiguous = false;  // Another trade with its key stands too.
 
     [[nodiscard]] bool is_cancelled() const noexcept {
@@ -363,13 +371,13 @@ class KeyJoin {
   void amend_next_trade(TradeRows& rows) {
     const Row first = rows.take_record().row;
     TradeState state{first};
-    auto latest_identity = get_identity(first);
+    Hash128 latest_identity = hash_identity(first);
     // After the first, with their files. Without DuplicatePolicy::kSkip, only the corrections.
-    std::map<decltype(latest_identity), std::uint32_t> applied_rows;
+    std::map<Hash128, std::uint32_t> applied_rows;
     std::optional<Row> outdated_repetition;  // The last row so far, if it repeats another row than the latest.
     while (rows.peek_record() != nullptr && rows.peek_record()->trade_index == first.index) {
       Row row = rows.take_record().row;
-      auto identity = get_identity(row);
+      const Hash128 identity = hash_identity(row);
       const bool repeats_trade = has_equal_values(row, state.trade);
       outdated_repetition.reset();
       if (policy_ == DuplicatePolicy::kSkip &&
@@ -385,7 +393,7 @@ class KeyJoin {
         const auto [entry, is_new] = applied_rows.emplace(identity, row.file_index);
         if (!is_new && identity != latest_identity) check_repeated_correction(row, entry->second, state.latest);
       }
-      latest_identity = std::move(identity);
+      latest_identity = identity;
       if (row.amendment.is_omitted && state.is_cancelled()) continue;
       if (row.action == RowAction::kBook) {
         book_key_again(std::move(row), state);
@@ -416,7 +424,8 @@ class KeyJoin {
   void apply_amendment(Row&& row, TradeState& state) {
     if (state.is_cancelled()) --summary_.counts.cancellation_count;
     ++(row.action == RowAction::kCorrect ? summary_.counts.correction_count : summary_.counts.cancellation_count);
-    if (defines_key(row)) state.correction_keys.insert(row.key);
+    if (defines_key(row)) state.corrections.add_key(row.key);
+    if (state.latest.action == RowAction::kCorrect) state.corrections.add_time(state.latest.time);
     state.latest = std::move(row);
   }
 
@@ -469,7 +478,7 @@ class KeyJoin {
       refuse_row(row, key, &trade, kAmbiguousKeyMessage);
       return false;
     }
-    if (key != trade.key && !state.correction_keys.contains(key)) {
+    if (key != trade.key && !state.corrections.has_key(key)) {
       refuse_row(row, key, &trade,
                  "the {row} refers to the key {key}, whose trade has been cancelled and booked again ({earlier})");
       return false;
@@ -490,7 +499,8 @@ class KeyJoin {
     const char* value_name = nullptr;
     if (has_date(row.amendment.original_time) && has_date(trade.time) &&
         !may_be_same_time(row.amendment.original_time, trade.time) &&
-        !may_be_same_time(row.amendment.original_time, latest.time)) {
+        !may_be_same_time(row.amendment.original_time, latest.time) &&
+        !state.corrections.may_have_time(row.amendment.original_time)) {
       value_name = "original time";
     } else if (row.action == RowAction::kCorrect) {
       value_name = row.event.kind != trade.event.kind ? "kind of event" : nullptr;

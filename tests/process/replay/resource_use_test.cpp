@@ -1,6 +1,4 @@
 // Memory, disk space and reads should grow no faster than a job needs.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "replay/host_directories.hpp"
@@ -111,10 +109,8 @@ TEST_F(ResourceUse, AGroupOfSimilarRowsIsNotHeldInMemory) {
                         "2031-03-14T10:00:00.{:06}Z,ACME,buy,1,1");
 }
 
-using KnownIssueResourceUse = ResourceUse;
-
-// The join remembers each different amendment of a trade, in order to recognise its repetition.
-TEST_F(KnownIssueResourceUse, TheAmendmentsOfOneTradeAreNotHeldInMemory) {
+// The join remembers a hash of each different amendment of a trade, in order to recognise its repetition.
+TEST_F(ResourceUse, TheKeysOfOneTradesAmendmentsAreNotHeldInMemory) {
 #ifdef RANKSCAN_HAS_SANITIZERS
   GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
 #endif
@@ -128,7 +124,7 @@ TEST_F(KnownIssueResourceUse, TheAmendmentsOfOneTradeAreNotHeldInMemory) {
   };
   const std::uint64_t max_bytes = measure_peak(kRowCount / 4) + kRowCount * kKeyBytes / 2;
   const std::uint64_t peak_bytes = measure_peak(kRowCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_bytes, max_bytes), "peak_bytes");
+  EXPECT_LT(peak_bytes, max_bytes);
 }
 
 // The third line decides the refusal.

@@ -43,6 +43,20 @@ TEST(CancellationValues, AValueMayBeNullAndAFeeOrAnAmountZeroOrNegated) {
   }
 }
 
+TEST(CorrectionValues, TheOriginalTimeMayBeThatOfAnyEarlierCorrection) {
+  const auto make_files = [](const std::string& original_time) {
+    return std::vector{kTrade + "1,C,2031-03-14 11:00:00.25,,Müller,ACME,sell,90,5,1,USD,449\n" +
+                       "1,C,2031-03-14 12:00,,Müller,ACME,sell,80,5,1,USD,399\n" + "1,C,2031-03-14 13:00,2031-03-14 " +
+                       original_time + ",Müller,ACME,sell,70,5,1,USD,349\n"};
+  };
+  for (const char* const time : {"10:00", "11:00:00.25", "11:00", "12:00"}) {
+    EXPECT_THAT(convert_events(make_files(time), make_value_schema()), testing::SizeIs(1)) << time;
+  }
+  for (const char* const time : {"10:30", "11:30", "13:00"}) {
+    expect_refusal(make_files(time), "line 5: the correction has another original time", make_value_schema());
+  }
+}
+
 TEST(CancellationValues, AnOppositeSideNeedsNoQuantity) {
   Schema schema = make_value_schema();
   schema.has_opposite_cancellations = true;
