@@ -21,7 +21,6 @@ constexpr Nanoseconds kWarningDelayNs = 5'000'000'000;
 
 NoticeService::NoticeService(const AgentOptions& options, AgentSocket& socket, const protocol::Formation& job)
     : handlers_(options.notices),
-      recover_timeout_ns_(job::get_recover_timeout(options.job, true)),
       socket_(socket),
       job_(job),
       sender_({kPollIntervalNs, kMaxRetransmissionIntervalNs}) {}
@@ -44,29 +43,28 @@ void NoticeService::on_tick(Nanoseconds now) {
   if (!sender_.has_receivers()) return handlers_->record_no_receivers();
   if (auto notice = handlers_->take_notice()) sender_.set_notice(now, std::move(*notice));
   for (const auto& [destination, message] : sender_.on_tick(now)) socket_.send(destination, message);
-  std::optional<std::string> verdict = sender_.get_verdict();
+  const std::optional<std::string> verdict = sender_.get_verdict();
   if (verdict || !handlers_->is_verdict_awaited()) {
     wait_start_time_ = kNever;
   } else {
-    verdict = limit_wait(now);
+    warn_of_wait(now);
   }
   handlers_->record_verdict(verdict);
 }
 
-// Returns an acceptance once the ranks have waited for the timeout.
-std::optional<std::string> NoticeService::limit_wait(Nanoseconds now) {
-  wait_start_time_ = std::min(wait_start_time_, now);
-  const Nanoseconds previous_ns = std::exchange(waited_ns_, now - wait_start_time_);
-  const bool has_timed_out = waited_ns_ >= recover_timeout_ns_;
-  if (const Nanoseconds delay_ns = has_timed_out ? recover_timeout_ns_ : kWarningDelayNs;
-      previous_ns < delay_ns && waited_ns_ >= delay_ns) {
-    print_diagnostic(
-        fmt::format("warning: {} {} (--recover-timeout) for host {}, which has no ranks, to compare its trade files or "
-                    "to receive the books",
-                    has_timed_out ? "the job continues after it has waited in vain for" : "waiting up to",
-                    format_duration(recover_timeout_ns_), fmt::join(sender_.list_awaited_hosts(), ", ")));
+// The wait has no timeout, because the awaited host may have a differing copy. A host that stops answering or reading
+// is not awaited.
+void NoticeService::warn_of_wait(Nanoseconds now) {
+  if (wait_start_time_ == kNever) {
+    wait_start_time_ = now;
+    warning_delay_ns_ = kWarningDelayNs;
   }
-  return has_timed_out ? std::optional<std::string>("") : std::nullopt;
+  if (now - wait_start_time_ < warning_delay_ns_) return;
+  print_diagnostic(
+      fmt::format("warning: the job has waited {} for host {}, which has no ranks, to compare its trade files or to "
+                  "receive the books; end that host's command to continue without it",
+                  format_duration(warning_delay_ns_), fmt::join(sender_.list_awaited_hosts(), ", ")));
+  warning_delay_ns_ *= 2;
 }
 
 Nanoseconds NoticeService::get_next_deadline() const { return std::min(poll_time_, sender_.get_next_deadline()); }

@@ -22,11 +22,10 @@ class NoticeService {
 
  private:
   void follow_membership(Nanoseconds now);
-  std::optional<std::string> limit_wait(Nanoseconds now);
+  void warn_of_wait(Nanoseconds now);
   void process_notices(const NoticeHandlers& handlers);
 
   const std::optional<NoticeHandlers>& handlers_;
-  Nanoseconds recover_timeout_ns_;
   AgentSocket& socket_;
   const protocol::Formation& job_;
   protocol::NoticeSender sender_;
@@ -34,8 +33,8 @@ class NoticeService {
   std::shared_ptr<const protocol::Membership> membership_;
   Nanoseconds poll_time_ = kNever;
   Nanoseconds wait_start_time_ = kNever;
-  Nanoseconds waited_ns_ = 0;       // At the previous tick.
-  std::uint64_t processed_id_ = 0;  // Of the notice of the next field.
+  Nanoseconds warning_delay_ns_ = 0;  // From wait_start_time_ to the next warning.
+  std::uint64_t processed_id_ = 0;    // Of the notice of the next field.
   std::future<std::string> processing_;
 };
 

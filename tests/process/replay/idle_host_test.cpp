@@ -25,10 +25,10 @@ class IdleHost : public HostDirectories {
     ASSERT_TRUE(wait_for_message(1, "waits as a spare"));
   }
 
-  void expect_objection(int host) {
+  void expect_objection(int host, const std::string& file_name = "trades.csv") {
     const ProcessResult result = wait_for_host(host);
     EXPECT_EQ(result.exit_status, 1) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("trades.csv has changed while it was read, or its copies"));
+    EXPECT_THAT(result.standard_error, HasSubstr(file_name + " has changed while it was read, or its copies"));
     EXPECT_FALSE(exists(get_path(host, "closing.csv")));
   }
 
@@ -76,19 +76,34 @@ TEST_F(IdleHost, ItsBlockedCopyDoesNotHideADifferingOne) {
   EXPECT_TRUE(remove(get_path(1, "fault")));
 }
 
-TEST_F(IdleHost, TheJobWaitsForItOnlyForTheRecoverTimeoutAndNamesIt) {
+class SlowIdleHost : public IdleHost {
+ protected:
+  // The spare's copy of late.csv differs, and it cannot read that until its file `fault` is removed.
+  void start_waiting_job(const std::string& duration) {
+    write_file({0, 1}, "trades.csv", kTrades);
+    write_file({0}, "late.csv", kLateTrades);
+    write_file({1}, "late.csv", kOtherTrades);
+    wrappers_[1] = PathFault{"block", "pread", "late.csv"}.make_wrapper(get_path(1, "fault"));
+    spare_options_ = " --io-timeout 1000s";
+    ASSERT_NO_FATAL_FAILURE(start_blocked_job("late.csv --recover-timeout 7s"));
+    remove(get_marker_path());
+    ASSERT_TRUE(wait_for_message(0, "the job has waited " + duration + " for host "));
+  }
+};
+
+TEST_F(SlowIdleHost, ItsDifferingCopyFailsTheJobAlsoAfterTheRecoverTimeout) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
-  write_file({0, 1}, "trades.csv", kTrades);
-  write_file({0, 1}, "late.csv", kLateTrades);
-  wrappers_[1] = PathFault{"block", "pread", "late.csv"}.make_wrapper(get_path(1, "fault"));
-  spare_options_ = " --io-timeout 1000s";
-  ASSERT_NO_FATAL_FAILURE(start_blocked_job("late.csv --recover-timeout 7s"));
-  remove(get_marker_path());
+  ASSERT_NO_FATAL_FAILURE(start_waiting_job("10s"));
+  EXPECT_TRUE(remove(get_path(1, "fault")));
+  expect_objection(0, "late.csv");
+}
+
+TEST_F(SlowIdleHost, TheJobContinuesOnceItsCommandHasEnded) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  ASSERT_NO_FATAL_FAILURE(start_waiting_job("5s"));
+  kill_host(1);
   const ProcessResult result = wait_for_host(0);
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_THAT(result.standard_error, testing::ContainsRegex("waiting up to 7.* for host [0-9]+, which has no ranks"));
-  EXPECT_THAT(result.standard_error, HasSubstr("waited in vain"));
-  EXPECT_TRUE(remove(get_path(1, "fault")));
 }
 
 TEST_F(IdleHost, ItComparesItsCopyAfterItHasLostItsTemporaryFiles) {
