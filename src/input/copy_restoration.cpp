@@ -7,6 +7,7 @@
 #include "input/set_directory.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -22,7 +23,9 @@ void check_free_space(const storage::Directory& directory, const SetRecord& reco
   }
   std::uint64_t byte_count = 0;
   for (const ChunkRange& range : missing) byte_count += piece_bytes[range.chunk_id] * range.partitions.get_length();
-  if (byte_count > std::filesystem::space(directory.get_path()).available / kFreeSpaceDivisor) {
+  const std::string path = directory.get_path();
+  if (byte_count >
+      run_file_operation("look up", path, [&] { return std::filesystem::space(path).available; }) / kFreeSpaceDivisor) {
     throw std::runtime_error(fmt::format("their {} bytes exceed a quarter of the free space", byte_count));
   }
 }

@@ -8,6 +8,7 @@
 #include "input/host_network.hpp"
 #include "input/set_directory.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -170,7 +171,8 @@ void DataSetState::remove(bool removes_directory) {
     for (const storage::Directory& directory : storage::make_directories(paths)) {
       try {
         remove_sets(directory, origin_ids);
-        if (removes_directory) ::rmdir(directory.get_path().c_str());
+        if (removes_directory)
+          run_file_operation("remove", directory.get_path(), [&] { ::rmdir(directory.get_path().c_str()); });
       } catch (const std::system_error& error) {
         // Another host of a shared directory may have removed it meanwhile.
         if (error.code().value() != ENOENT) print_diagnostic(fmt::format("warning: {}", error.what()));

@@ -8,6 +8,7 @@
 #include "replay/csv/writer_marks.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -61,7 +62,7 @@ std::string decode_percent_escapes(std::string_view text) {
 
 bool has_success_marker(const fs::path& file) {
   for (fs::path directory = file.parent_path();; directory = directory.parent_path()) {
-    if (std::error_code error; fs::exists(directory / kSuccessMarker, error)) {
+    if (path_exists(directory / kSuccessMarker)) {
       return true;
     }
     if (directory.filename().string().find('=') == std::string::npos) {

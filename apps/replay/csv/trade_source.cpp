@@ -9,6 +9,7 @@
 #include "replay/csv/row_converter.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -32,8 +33,7 @@ void TradeSource::throw_file_error(const InputError& error) const {
 TradeSource::TradeSource(InputFile file, const Schema& schema,
                          const std::function<bool(std::string_view)>& is_other_format, InputObserver observe_input)
     : file_(std::move(file)), schema_(schema) {
-  std::error_code ignored;  // Opening the file reports it.
-  const std::filesystem::file_status status = std::filesystem::status(file_.get_data_path(), ignored);
+  const std::filesystem::file_status status = read_path_status(file_.get_data_path());
   is_regular_file_ = std::filesystem::is_regular_file(status);
   if (std::filesystem::is_directory(status)) return;
   try {

@@ -14,6 +14,7 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -112,10 +113,8 @@ Commits check_transactions(const fs::path& directory, std::span<const std::strin
 
 std::vector<std::string> list_names(const fs::path& directory) {
   std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory.empty() ? "." : directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  for (const fs::directory_entry& entry : list_directory(directory.empty() ? "." : directory)) {
+    names.push_back(entry.path().filename());
   }
   std::ranges::sort(names);
   return names;

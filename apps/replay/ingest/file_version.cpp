@@ -12,6 +12,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/input_stream.hpp"
+#include "system/io_deadline.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::replay {
@@ -24,6 +25,7 @@ std::uint64_t identify_file_system(std::uint32_t type, std::uint64_t device) {
 }
 
 std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes) {
+  const WatchedOperation operation("look up", path);
   struct stat status {};
   struct statfs file_system {};
   if (::stat(path.c_str(), &status) != 0 || ::statfs(path.c_str(), &file_system) != 0) {
@@ -37,6 +39,7 @@ std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_ha
 }
 
 bool is_on_local_file_system(const std::filesystem::path& path) {
+  const WatchedOperation operation("look up", path);
   struct statfs file_system {};
   return ::statfs(path.c_str(), &file_system) == 0 &&
          !is_network_file_system_type(static_cast<std::uint32_t>(file_system.f_type));
@@ -112,8 +115,8 @@ std::uint64_t CopyVerifier::verify_copy(const std::string& name, const std::file
            (has_hashes && RangeHasher(range.begin).finish_range(path, range.end, on_read) == range.hash);
   };
   // If only the attributes change meanwhile, `signature` is outdated, and the next call hashes the ranges again.
-  if (std::filesystem::file_size(path) != version.size || !std::ranges::all_of(version.ranges, is_equal) ||
-      read_file_signature(path, false) != content_signature) {
+  if (run_file_operation("look up", path, [&] { return std::filesystem::file_size(path); }) != version.size ||
+      !std::ranges::all_of(version.ranges, is_equal) || read_file_signature(path, false) != content_signature) {
     throw_changed_file(name);
   }
   verified_signature_ = signature;

@@ -10,6 +10,8 @@
 #include "replay/ingest/reconciled_input.hpp"
 #include "replay/ingest/scratch_directory.hpp"
 #include "replay/input/resolved_input.hpp"
+#include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -63,8 +65,9 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescrip
 
 void check_input_is_not_replaced(const IngestOptions& options) {
   std::error_code ignored;
-  if (!std::filesystem::is_directory(options.directory, ignored)) return;
+  if (!is_directory(read_path_status(options.directory))) return;
   for (const auto& path : options.input.paths) {
+    const WatchedOperation operation("look up", path);
     if (!std::filesystem::equivalent(path, options.directory, ignored)) continue;
     throw InputError(
         fmt::format("the input {} is the directory of the converted events, and would be replaced; move it, or use "

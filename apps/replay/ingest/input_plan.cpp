@@ -13,6 +13,8 @@
 #include "replay/input/book_name.hpp"
 #include "replay/input/text.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -124,16 +126,15 @@ class InputPlanner {
 
   [[nodiscard]] FileSurvey survey_file(InputFile file) const {
     FileSurvey survey;
-    std::error_code error;  // Reading the file reports it.
-    if (const fs::path path = fs::canonical(file.path, error); !error) survey.path_id = hash_text(path.native());
+    if (const std::optional<fs::path> path = find_canonical_path(file.path)) survey.path_id = hash_text(path->native());
     file.may_be_empty = has_success_marker(file.path);
-    if (fs::is_directory(file.get_data_path(), error)) {
+    if (is_directory(read_path_status(file.get_data_path()))) {
       read_header(file, survey);
       return survey;
     }
     survey.version.ranges.push_back(identify_range(file, [&] {
       read_header(file, survey);
-      survey.version.size = fs::file_size(file.get_data_path(), error);
+      survey.version.size = read_file_size(file.get_data_path()).value_or(UINT64_MAX);
       const std::uint64_t size = survey.version.size;
       const std::uint64_t block_row_count = std::max(kMinBlockRowCount, plan_.limits.block_row_count);
       const bool is_stored = survey.kind == SourceKind::kOtherFormat;
@@ -152,9 +153,8 @@ class InputPlanner {
   // It precedes the parse, and also covers an empty copy, whose file the plan omits and CopyComparison never sees.
   void check_local_sizes(std::span<const TaskResult> surveys) const {
     for (std::size_t index = 0; index < files_.size(); ++index) {
-      std::error_code error;  // This host may lack the file.
-      const std::uint64_t size = fs::file_size(files_[index].get_data_path(), error);
-      if (!error && size != decode_intermediate<FileSurvey>(surveys[index].summary).version.size) {
+      const std::optional<std::uint64_t> size = read_file_size(files_[index].get_data_path());
+      if (size && size != decode_intermediate<FileSurvey>(surveys[index].summary).version.size) {
         throw_changed_file(files_[index].path);
       }
     }
@@ -326,6 +326,7 @@ InputFile make_input_file(const TradeInput& input, std::size_t path_index) {
 }
 
 bool is_file_available(const InputFile& file, bool has_one_host) {
+  const WatchedOperation operation("look up", file.get_data_path());
   return has_one_host || ::faccessat(AT_FDCWD, file.get_data_path().c_str(), R_OK, AT_EACCESS) == 0;
 }
 

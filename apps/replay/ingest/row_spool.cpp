@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <memory>
 #include <random>
-#include <system_error>
 #include <utility>
 
 #include "replay/hash.hpp"
 #include "replay/ingest/part_parser.hpp"
+#include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -33,7 +34,7 @@ class PendingFile {
   void use_page_cache() noexcept { writer_.use_page_cache(); }
   void publish_file() {
     writer_.finish_file();
-    fs::rename(file_.get_name(), path_);
+    run_file_operation("create", path_, [&] { fs::rename(file_.get_name(), path_); });
   }
 
  private:
@@ -63,7 +64,7 @@ class CacheRelease {
 
 // The checksum covers the version of the trade file, so the summary of other contents counts as damaged.
 std::optional<PartSummary> read_summary(const fs::path& path, std::uint64_t version_hash) {
-  if (std::error_code ignored; !fs::exists(path, ignored)) return std::nullopt;
+  if (!path_exists(path)) return std::nullopt;
   const std::vector<std::byte> buffer = read_whole_file(path);
   Bytes bytes = buffer;
   if (bytes.size() < sizeof(std::uint64_t)) return std::nullopt;
@@ -108,8 +109,7 @@ class RowSpool::BlockReader {
   bool open_file() {
     const std::scoped_lock lock(mutex_);
     reader_.reset();
-    std::error_code ignored;
-    file_ = fs::exists(path_, ignored) ? std::optional(File::open_for_reading(path_)) : std::nullopt;
+    file_ = path_exists(path_) ? std::optional(File::open_for_reading(path_)) : std::nullopt;
     if (file_) reader_.emplace(*file_);
     return file_.has_value();
   }
@@ -156,11 +156,9 @@ TaskLocality RowSpool::get_locality(std::size_t part_id) {
   if (has_one_host_) return TaskLocality::kAvailable;
   const std::scoped_lock lock(locality_mutex_);
   if (!stored_names_) {
-    std::unordered_set<std::string>& names = stored_names_.emplace();
-    std::error_code ignored;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory_, ignored)) {
-      names.insert(entry.path().filename());
-    }
+    std::unordered_set<std::string> names;
+    for (const fs::directory_entry& entry : list_directory(directory_)) names.insert(entry.path().filename());
+    stored_names_ = std::move(names);
   }
   const std::size_t file = get_part(part_id).file_index;
   const bool is_stored = stored_names_->contains(make_name(parts_[part_id]));
@@ -197,8 +195,7 @@ PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context,
     const PlannedFile& file = plan_.files[state.part.file_index];
     const CacheRelease release(file, file.needs_hash);
     const fs::path summary_path = directory_ / make_name(state);
-    std::error_code ignored;
-    const bool hashes_file = file.needs_hash && file.description.is_compressed && !fs::exists(summary_path, ignored);
+    const bool hashes_file = file.needs_hash && file.description.is_compressed && !path_exists(summary_path);
     const FileVersion version = hashes_file ? file.version : complete_version(file);
     if (!hashes_file) summary = read_summary(summary_path, hash_version(file, version));
     if (!summary && schema_.row_order != RowOrder::kReverse) {
@@ -240,7 +237,7 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
     return verifiers_[state.part.file_index].verify_copy(file.input.path, path, version, plan_.has_hashes);
   };
   const std::uint64_t signature = verify_file();
-  fs::create_directories(directory_);
+  run_file_operation("create", directory_, [&] { fs::create_directories(directory_); });
   std::vector<BlockSummary> blocks;
   std::unique_ptr<PendingFile> output;
   const auto write_bytes = [&](Bytes bytes) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "rankscan/data_set.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -42,6 +43,7 @@ bool is_row_file_name(std::string_view name) {
 
 // Another rank may remove them too, so errors are ignored.
 std::vector<fs::path> list_entries(const fs::path& directory) {
+  const WatchedOperation operation("list", directory);
   std::vector<fs::path> paths;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator(); entry.increment(error)) {
@@ -51,7 +53,12 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
 }
 
 FileDescriptor open_directory(const fs::path& path) {
+  const WatchedOperation operation("open", path);
   return FileDescriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+void remove_path(const fs::path& path, int (*system_call)(const char*)) {
+  run_file_operation("remove", path, [&] { system_call(path.c_str()); });
 }
 
 }  // namespace
@@ -60,8 +67,9 @@ FileDescriptor use_scratch_directory(const fs::path& path) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 1;; ++attempt) {
     std::error_code error;
-    fs::create_directories(path, error);
+    run_file_operation("create", path, [&] { fs::create_directories(path, error); });
     FileDescriptor directory = open_directory(path);
+    const WatchedOperation operation("lock", path);
     if (!directory.is_open() || ::flock(directory.get(), LOCK_SH) != 0) return {};
     // Another job may have removed it before it released its lock.
     if (struct stat status{};
@@ -72,6 +80,7 @@ FileDescriptor use_scratch_directory(const fs::path& path) {
 
 FileDescriptor lock_unused_scratch_directory(const fs::path& path) {
   FileDescriptor directory = open_directory(path);
+  const WatchedOperation operation("lock", path);
   const bool is_used = directory.is_open() && ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
   return is_used ? FileDescriptor() : std::move(directory);
 }
@@ -82,11 +91,11 @@ void remove_scratch_files(const fs::path& path) {
     if (!has_rows && !is_set_directory_name(directory.filename().native())) continue;
     for (const fs::path& file : list_entries(directory)) {
       if (has_rows ? is_row_file_name(file.filename().native()) : DataSet::is_file_name(file.filename()))
-        ::unlink(file.c_str());
+        remove_path(file, ::unlink);
     }
-    ::rmdir(directory.c_str());
+    remove_path(directory, ::rmdir);
   }
-  ::rmdir(path.c_str());
+  remove_path(path, ::rmdir);
 }
 
 }  // namespace rankscan::replay

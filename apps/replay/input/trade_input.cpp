@@ -15,6 +15,7 @@
 #include "replay/migration/legacy_trade_file.hpp"
 #include "replay/reconciliation/input_history.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -173,8 +174,8 @@ EventSummary check_stored_input(const TradeInput& input) {
 }
 
 std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path) {
-  if (!std::filesystem::is_directory(path)) return std::make_unique<TradeFile>(path);
-  if (std::filesystem::exists(get_manifest_path(path))) return std::make_unique<ShardReader>(path);
+  if (!is_directory(read_path_status(path))) return std::make_unique<TradeFile>(path);
+  if (path_exists(get_manifest_path(path))) return std::make_unique<ShardReader>(path);
   if (!DataSet::is_committed(path)) throw_incomplete_shards(path);
   return std::make_unique<EventSetReader>(
       std::make_shared<const IngestedInput>(describe_event_set(DataSet::open_local(path))));

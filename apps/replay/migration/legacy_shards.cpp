@@ -12,6 +12,7 @@
 #include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_events.hpp"
 #include "replay/migration/legacy_tables.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -54,7 +55,7 @@ static_assert(sizeof(LegacyShardHeader) == 64);
 constexpr std::uint64_t kEventOffset = 4096;
 
 BlockList open_amount_file(const std::filesystem::path& path, const BlockDigest& digest) {
-  if (!std::filesystem::exists(path)) {
+  if (!path_exists(path)) {
     throw InputError(
         fmt::format("{} is missing; copy it together with the shards, or convert the input again", path.string()));
   }

@@ -7,6 +7,7 @@
 
 #include "replay/input/binary/event_run.hpp"
 #include "system/diagnostic.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -50,7 +51,7 @@ class ShardImporter {
   [[nodiscard]] TaskLocality check_local_copy(std::size_t task_index) {
     const std::uint32_t shard = get_shard(task_index);
     try {
-      if (!std::filesystem::exists(get_shard_path(directory_, shard))) return TaskLocality::kUnavailable;
+      if (!path_exists(get_shard_path(directory_, shard))) return TaskLocality::kUnavailable;
       if (!intact_tasks_.contains(task_index)) visit_events(task_index, [](std::uint64_t, std::span<const Event>) {});
     } catch (const std::runtime_error& error) {
       if (reported_shards_.insert(shard).second) {

@@ -15,6 +15,7 @@
 #include "replay/reconciliation/input_history.hpp"
 #include "replay/worker/event_check.hpp"
 #include "replay/worker/notice_channel.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::replay {
 
@@ -67,6 +68,7 @@ std::uint64_t InputStages::select_step_count(const IngestedInput& input) const {
 void InputStages::remove_temporary_sets() const {
   for (const DataSet& set : temporary_sets_) set.remove();
   std::error_code ignored;  // It succeeds only if the job has stored nothing there, as after bad input.
+  const WatchedOperation operation("remove", config_.output_directory);
   if (config_.stored_run.is_absent) std::filesystem::remove(config_.output_directory, ignored);
 }
 
