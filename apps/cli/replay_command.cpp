@@ -85,7 +85,8 @@ const char* describe_stopped_output(const replay::ReplayProgress& progress) {
                                                           : "; continue it with --resume";
 }
 
-void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
+void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status,
+                    const std::string& last_line) {
   const replay::ReplayProgress& progress = monitor.get_progress();
   if (progress.verification == replay::Verification::kDifferent) print_result(options, monitor);
   const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
@@ -101,7 +102,7 @@ void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& m
   } else if (is_terminated && progress.error_code == StatusCode::kUnavailable) {
     print_diagnostic("the replay was stopped while it waited for other ranks, so it has saved no further checkpoint");
   } else if (const std::string error = monitor.read_error(); !error.empty()) {
-    print_diagnostic("error: " + error);
+    if (last_line.find(error) == std::string::npos) print_diagnostic("error: " + error);
   } else if (!is_terminated) {
     // Until the ranks have agreed on a checkpoint, the step count is 0 whatever an earlier run has saved.
     print_diagnostic(progress.step_count == 0
@@ -142,14 +143,13 @@ int run_replay(ReplayOptions options) {
   std::optional<replay::NoticeChannel> notices;
   if (options.launch.node_count > 0) notices.emplace();
   const int job_status =
-      launch_replay_workers(options.launch, {config, monitor.get_path(), notices ? notices->get_path() : ""});
+      launch_replay_workers(options.launch, {config, monitor.get_path(), notices ? notices->get_path() : ""},
+                            std::bind_front(report_failure, std::cref(options), std::cref(monitor)));
   if (job_status == EXIT_SUCCESS) {
     if (!monitor.has_result()) report_missing_result(options);
     complete_own_files(options, monitor, closing, launcher_export,
                        notices ? notices->read_received_books() : std::vector<std::byte>(), input);
     if (monitor.has_result()) print_result(options, monitor);
-  } else {
-    report_failure(options, monitor, job_status);
   }
   return job_status;
 }

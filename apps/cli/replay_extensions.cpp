@@ -33,6 +33,10 @@ agent::JobExtensions make_summary_extensions(const std::string& monitor_path) {
   return {.read_result_summary = read_summary, .write_result_summary = write_summary};
 }
 
+std::function<std::string()> make_error_reader(const std::string& monitor_path) {
+  return [get_monitor = open_lazily<replay::ReplayMonitor>(monitor_path)] { return get_monitor().read_error(); };
+}
+
 std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor_path,
                                                       const replay::ReplayConfig& config) {
   return [get_monitor = open_lazily<replay::ReplayMonitor>(monitor_path), config] {

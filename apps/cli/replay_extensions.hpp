@@ -14,6 +14,9 @@ namespace rankscan::cli {
 // They pass the ResultSummary of a ReplayMonitor to the monitors of all hosts.
 [[nodiscard]] agent::JobExtensions make_summary_extensions(const std::string& monitor_path);
 
+// For JobExtensions::read_error.
+[[nodiscard]] std::function<std::string()> make_error_reader(const std::string& monitor_path);
+
 // For JobExtensions::read_max_rank_count. The monitor has the book count once the ranks know it.
 [[nodiscard]] std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor_path,
                                                                     const replay::ReplayConfig& config);

@@ -79,7 +79,8 @@ std::string format_field(const Field& field) {
 
 }  // namespace
 
-int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
+int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options,
+                          agent::FailureReporter report_failure) {
   std::vector<std::string> arguments;
   visit_fields(options, [&](const char* name, const auto& field) {
     if (const std::string value = format_field(field); !value.empty()) {
@@ -87,6 +88,8 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
     }
   });
   agent::JobExtensions extensions = make_summary_extensions(options.monitor_path);
+  extensions.read_error = make_error_reader(options.monitor_path);
+  extensions.report_failure = std::move(report_failure);
   if (!options.notice_path.empty()) {
     // The agent keeps it in memory, because the disk of that file may fail or block later.
     const std::string& path = options.config.trade_input_file;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -22,14 +23,30 @@ namespace {
 constexpr const char* kFilterOption = "--report-filter";
 constexpr const char* kRunningExecutable = "/proc/self/exe";
 
+struct WorkerReports {
+  agent::ReportFilter filter;
+  std::atomic<bool> has_printed_error;
+};
+
+WorkerReports& get_reports(const apps::WorkerMemory& memory) {
+  return *reinterpret_cast<WorkerReports*>(memory.get_address());
+}
+
 bool is_first_report(const std::string& filter_path, std::string_view message) {
   try {
     const apps::WorkerMemory memory(filter_path);
-    auto& filter = *reinterpret_cast<agent::ReportFilter*>(memory.get_address());
-    return filter.record_report(std::hash<std::string_view>()(message));
+    get_reports(memory).has_printed_error = true;
+    return get_reports(memory).filter.record_report(std::hash<std::string_view>()(message));
   } catch (const std::exception&) {
     return true;  // A rank without free memory or descriptors must still report its error.
   }
+}
+
+// Once a rank has printed its own error, the one that `read_error` returns may only follow from that.
+std::string read_unprinted_error(const std::string& filter_path, const std::function<std::string()>& read_error) try {
+  return read_error && !get_reports(apps::WorkerMemory(filter_path)).has_printed_error ? read_error() : "";
+} catch (const std::exception&) {
+  return "";  // An agent without free descriptors must still report the exit.
 }
 
 }  // namespace
@@ -60,7 +77,7 @@ std::size_t count_stage_descriptors(const job::LaunchOptions& options) {
 
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
                    const agent::JobExtensions& extensions) {
-  const apps::WorkerMemory filter(sizeof(agent::ReportFilter));
+  const apps::WorkerMemory filter(sizeof(WorkerReports));
   arguments.insert(arguments.begin(), {std::filesystem::read_symlink(kRunningExecutable), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
@@ -69,6 +86,7 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
   const FileDescriptor executable(
       check_system_call(::open(kRunningExecutable, O_PATH | O_CLOEXEC), "open the running executable"));
   agent::JobExtensions worker_extensions = extensions;
+  worker_extensions.read_error = std::bind_front(read_unprinted_error, filter.get_path(), extensions.read_error);
   // getpid() names another process if /proc belongs to an outer PID namespace.
   worker_extensions.executable = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(executable.get());
   return launcher::run_launcher(options, arguments, worker_extensions);

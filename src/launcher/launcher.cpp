@@ -87,6 +87,7 @@ class Launcher {
   };
 
   void bind_networks();
+  void report_end(const protocol::LauncherResult& result) const;
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
@@ -134,7 +135,7 @@ Launcher::Launcher(job::LaunchOptions options, agent::RankCommand command, agent
       extensions_(std::move(extensions)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
-    job_status_->record_local_failure("cannot write the ranks' output: " +
+    job_status_->record_local_failure("this host cannot write the ranks' output: " +
                                       std::generic_category().message(error_number));
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
@@ -209,21 +210,19 @@ int Launcher::run() {
   }
   agent::delay_termination_signals();
   const protocol::LauncherResult result = job_status_->get_result();
-  if (result.has_unconfirmed_stop()) {
-    print_diagnostic(
-        "error: this host has neither drained nor learned the job's outcome, so the job may still run, and this host "
-        "may have the only copy of some of its input or output; keep its directories");
-  } else if (result.has_stopped_for_this_host()) {
-    print_diagnostic(
-        "error: the job has stopped instead of draining this host, because it needs input or output that only draining "
-        "hosts have; keep this host's directories");
-  }
   const int exit_status = result.get_exit_status();
   if (exit_status == EXIT_SUCCESS && state_file_) CompletedJobs(state_file_->get_path(), options_).record_completion();
-  if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
-    print_diagnostic("the hosts have agreed that the job is complete despite that failure");
-  }
+  report_end(result);
   return exit_status;
+}
+
+// All agents have relayed their ranks' output, so nothing follows the last line.
+void Launcher::report_end(const protocol::LauncherResult& result) const {
+  const std::string last_line = result.describe_end();
+  if (last_line.find(result.local_failure) == std::string::npos) print_diagnostic("error: " + result.local_failure);
+  if (result.get_exit_status() != EXIT_SUCCESS && extensions_.report_failure)
+    extensions_.report_failure(result.get_exit_status(), last_line);
+  if (!last_line.empty()) print_diagnostic(last_line);
 }
 
 void Launcher::start_agent(std::size_t index) {

@@ -14,7 +14,7 @@ namespace rankscan {
 namespace {
 
 spdlog::level::level_enum find_level(std::string_view message) {
-  if (message.starts_with("error: ") || message.starts_with("the job failed: ")) return spdlog::level::err;
+  if (message.starts_with("error: ")) return spdlog::level::err;
   return message.starts_with("warning: ") ? spdlog::level::warn : spdlog::level::info;
 }
 

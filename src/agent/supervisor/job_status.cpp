@@ -30,30 +30,23 @@ void JobStatus::report_once_despite_signal(std::uint64_t identifier, std::string
 
 void JobStatus::record_termination(const protocol::TerminationReason& termination) {
   if (termination.exit_status != 0 && agreed_status_ != EXIT_SUCCESS &&
-      store_first_value(failure_status_, termination.exit_status) && termination_signal_ == 0) {
-    printed_failure_hash_ = std::hash<std::string>()(termination.message);
-    print_diagnostic("the job failed: " + termination.message);
+      store_first_value(failure_status_, termination.exit_status)) {
+    failure_.store_first_text(termination.message);
   }
 }
 
 void JobStatus::record_local_failure(const std::string& message) {
-  store_first_value(failure_status_, EXIT_FAILURE);
-  if (has_local_failure_.exchange(true)) return;
-  printed_failure_hash_ = std::hash<std::string>()(message);
-  print_diagnostic("the job failed: " + message);
+  local_failure_.store_first_text(message);
+  if (store_first_value(failure_status_, EXIT_FAILURE)) failure_.store_first_text(message);
 }
 
 void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
   constexpr int kMaxExitStatus = 255;
   const int exit_status = outcome.is_complete() ? EXIT_SUCCESS : std::clamp(outcome.exit_status, 1, kMaxExitStatus);
   if (outcome.kind == protocol::OutcomeKind::kFailed) record_termination({outcome.message, exit_status});
-  const std::uint64_t printed_hash = printed_failure_hash_;
-  const bool has_printed_other_failure = printed_hash != 0 && printed_hash != std::hash<std::string>()(outcome.message);
+  agreed_message_.store_first_text(outcome.message);
+  agreed_kind_ = outcome.kind;
   const int previous_status = agreed_status_.exchange(exit_status);
-  if (previous_status == kNoOutcome && outcome.kind == protocol::OutcomeKind::kFailed &&
-      (failure_status_ != exit_status || has_printed_other_failure)) {
-    print_diagnostic("error: the first failure was another: " + outcome.message);
-  }
   RANKSCAN_ASSERT(previous_status == kNoOutcome || previous_status == exit_status);
 }
 
@@ -71,19 +64,16 @@ void JobStatus::record_relocation(Relocation relocation) {
   }
 }
 
-void JobStatus::record_departure(bool is_drained) {
-  is_drained_ = is_drained;
-  record_termination_signal(SIGTERM);
-}
-
 protocol::LauncherResult JobStatus::get_result() const {
-  return {.agreed_status = has_agreed_outcome() ? std::optional(agreed_status_.load()) : std::nullopt,
-          .failure_status = failure_status_,
-          .termination_signal = termination_signal_,
-          .has_local_failure = has_local_failure_,
-          .is_drained = is_drained_,
-          .is_drain_refused = is_drain_refused_,
-          .has_joined_job = has_joined_job_};
+  protocol::LauncherResult result{.termination_signal = termination_signal_,
+                                  .local_failure = local_failure_.read_text(),
+                                  .departure = departure_.read_text(),
+                                  .missed_end = missed_end_.read_text(),
+                                  .is_drain_refused = is_drain_refused_,
+                                  .has_joined_job = has_joined_job_};
+  if (has_agreed_outcome()) result.outcome = {agreed_kind_, agreed_message_.read_text(), agreed_status_};
+  if (has_failure()) result.failure = {protocol::OutcomeKind::kFailed, failure_.read_text(), failure_status_};
+  return result;
 }
 
 }  // namespace rankscan::agent

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "agent/supervisor/report_filter.hpp"
+#include "agent/supervisor/shared_text.hpp"
 #include "job/job_options.hpp"
 #include "protocol/termination/job_outcome.hpp"
 #include "protocol/termination/launcher_result.hpp"
@@ -29,15 +30,16 @@ class JobStatus {
   // Prints `message` unless `identifier` has been reported recently, or a termination signal has been recorded.
   void report_once(std::uint64_t identifier, std::string_view message);
   void report_once_despite_signal(std::uint64_t identifier, std::string_view message);
-  // The first termination with a nonzero status is printed.
+  // Keeps the first termination with a nonzero status. Only the outcome shows whether the job has failed with it.
   void record_termination(const protocol::TerminationReason& termination);
   // Such as lost output of this machine's ranks. The launcher then fails even if the job is complete.
   void record_local_failure(const std::string& message);
   void record_agreed_outcome(const protocol::JobOutcome& outcome);
   // A signal, or a stop of the job, is ending all agents of this machine. Later failures are not printed.
   void record_termination_signal(int signal);
-  // The next three are for --nodes. See LauncherResult.
-  void record_departure(bool is_drained);
+  // The next four are for --nodes. See LauncherResult.
+  void record_departure(std::string_view message) { departure_.store_first_text(message); }
+  void record_missed_end(std::string_view message) { missed_end_.store_first_text(message); }
   void record_refused_drain() { is_drain_refused_ = true; }
   void record_membership() { has_joined_job_ = true; }
 
@@ -73,12 +75,15 @@ class JobStatus {
   std::atomic<Relocation> relocation_ = Relocation::kUnknown;
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
-  std::atomic<std::uint64_t> printed_failure_hash_ = 0;  // Of its message, or 0.
   std::atomic<int> termination_signal_ = 0;
-  std::atomic<bool> has_local_failure_ = false;
-  std::atomic<bool> is_drained_ = false;
   std::atomic<bool> is_drain_refused_ = false;
   std::atomic<bool> has_joined_job_ = false;
+  std::atomic<protocol::OutcomeKind> agreed_kind_ = protocol::OutcomeKind::kFailed;
+  SharedText agreed_message_;
+  SharedText failure_;
+  SharedText local_failure_;
+  SharedText departure_;
+  SharedText missed_end_;
 };
 
 }  // namespace rankscan::agent

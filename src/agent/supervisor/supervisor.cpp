@@ -123,11 +123,12 @@ void Supervisor::assign_ranks(const std::vector<int>& ranks) {
   termination_.on_ranks_assigned(ranks);
 }
 
-void Supervisor::on_rank_exit(const RankExit& rank_exit) {
+void Supervisor::on_rank_exit(RankExit rank_exit) {
   const bool is_failure = rank_exit.exit_status != 0;
   const protocol::ConnectionState connection = agent_.on_rank_exit(rank_exit.rank, rank_exit.description, is_failure);
   // The failure is announced before the restart, whose fork would delay it.
   if (is_failure) agent_.run_once(0);
+  if (is_failure && context_.extensions.read_error) rank_exit.error = context_.extensions.read_error();
   follow_relocation();
   termination_.on_rank_exit(get_monotonic_time(), rank_exit, connection);
 }
@@ -158,24 +159,22 @@ void Supervisor::print_warning(const std::string& message) {
 }
 
 void Supervisor::record_exit(const protocol::HostExit& exit) {
-  if (exit.is_drain_refused && job_.virtual_node_count == 0) job_status_.record_refused_drain();
-  if (exit.cause == protocol::ExitCause::kDrain || exit.cause == protocol::ExitCause::kUnreleasedDrain) {
-    print_diagnostic(exit.outcome.message);
-    if (job_.virtual_node_count == 0) job_status_.record_departure(exit.cause == protocol::ExitCause::kDrain);
-  } else if (exit.cause == protocol::ExitCause::kFailure) {
-    job_status_.record_termination({exit.outcome.message, exit.outcome.exit_status});
-  } else if (exit.outcome.kind == protocol::OutcomeKind::kStopped) {
-    const std::string message = exit.signal == 0
-                                    ? "the job was stopped before it was complete"
-                                    : fmt::format("the agent of host {} received SIG{}, and ended its ranks",
-                                                  agent_.get_host_id(), ::sigabbrev_np(exit.signal));
-    // Without the outcome, the launcher says that the job may still run.
-    if (exit.signal != 0 || exit.cause == protocol::ExitCause::kAgreedOutcome ||
-        !job_status_.get_result().has_joined_job) {
-      job_status_.report_once(std::hash<std::string>()(message), message);
-    }
-    job_status_.record_termination_signal(exit.signal == 0 ? SIGTERM : exit.signal);
+  using protocol::ExitCause;
+  const bool is_virtual = job_.virtual_node_count != 0;
+  const std::string& message = exit.outcome.message;
+  if (exit.is_drain_refused && !is_virtual) job_status_.record_refused_drain();
+  if (exit.cause == ExitCause::kUnreleasedDrain || (exit.cause == ExitCause::kDrain && is_virtual)) {
+    print_diagnostic(message);
+    if (is_virtual) return;
+  } else if (exit.cause == ExitCause::kDrain) {
+    job_status_.record_departure(message);
+  } else if (exit.cause == ExitCause::kMissedEnd && !is_virtual) {
+    job_status_.record_missed_end(message);
+  } else if (exit.cause == ExitCause::kFailure || exit.cause == ExitCause::kMissedEnd) {
+    job_status_.record_termination({message, exit.outcome.exit_status});
   }
+  if (exit.cause != ExitCause::kFailure && exit.outcome.kind == protocol::OutcomeKind::kStopped)
+    job_status_.record_termination_signal(exit.signal == 0 ? SIGTERM : exit.signal);
 }
 
 // A signal may end a script, but not its program. That program has as much time as a rank, without delaying the

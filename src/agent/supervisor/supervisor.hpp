@@ -40,7 +40,7 @@ class Supervisor final : private protocol::SupervisorPlatform {
   void read_signals();
   void follow_relocation();
   void assign_ranks(const std::vector<int>& ranks);
-  void on_rank_exit(const RankExit& rank_exit);
+  void on_rank_exit(RankExit rank_exit);
   void sample_host(Nanoseconds now);
   void record_exit(const protocol::HostExit& exit);
   void end_orphans();

@@ -101,6 +101,8 @@ class Formation {
   [[nodiscard]] bool has_job_ended() const { return announcer_.has_value(); }
   // Absent unless the job has ended with an outcome, and this host's launcher started before that was proposed.
   [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
+  // Present if the job has ended with an outcome that get_outcome() withholds. It states that outcome.
+  [[nodiscard]] std::optional<std::string> describe_missed_end() const;
   [[nodiscard]] const std::optional<JobOutcome>& get_declared_outcome() const { return summary_.declared_outcome; }
   // The loss of this host can no longer change the outcome that was declared.
   [[nodiscard]] bool is_declaration_replicated() const { return summary_.is_declaration_replicated; }

@@ -38,9 +38,8 @@ void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   reconfiguration_.reset();
   request_time_ = kNever;
   store_.add_ended_job(job);
-  const JobOutcome outcome =
-      get_outcome().value_or(JobOutcome{.message = job.outcome ? "the job ended before this host had joined it"
-                                                               : "restarted hosts have begun a new job"});
+  const JobOutcome outcome = get_outcome().value_or(
+      JobOutcome{.message = describe_missed_end().value_or("restarted hosts have begun a new job")});
   merge_termination(summary_.termination, TerminationReason{outcome.message, outcome.exit_status});
 }
 
@@ -64,6 +63,15 @@ std::optional<JobOutcome> Formation::get_outcome() const {
   const bool has_taken_part = store_.get_state().was_launcher_listed ||
                               std::ranges::count(job.unlisted_incarnations, options_.self.incarnation) > 0;
   return has_taken_part ? job.outcome : std::nullopt;
+}
+
+std::optional<std::string> Formation::describe_missed_end() const {
+  if (!announcer_ || get_outcome()) return std::nullopt;
+  const std::optional<JobOutcome>& outcome = announcer_->get_job().outcome;
+  if (!outcome) return std::nullopt;
+  if (outcome->is_complete()) return "the job is complete, but it ended before this host had joined it";
+  if (outcome->kind == OutcomeKind::kStopped) return "the job was stopped before this host had joined it";
+  return "the job failed before this host had joined it: " + outcome->message;
 }
 
 JobPhase Formation::get_phase() const {

@@ -109,7 +109,7 @@ void HostedCommunicator::record_lost_member(const std::string& description) {
 
 void HostedCommunicator::record_termination(const TerminationReason& reason) {
   TerminationReason explained = reason;
-  if (!wait_error_.empty()) explained.message += fmt::format(" ({})", wait_error_);
+  if (reason.message.find(wait_error_) == std::string::npos) explained.message += fmt::format(" ({})", wait_error_);
   has_changed_ |= merge_termination(termination_, explained);
 }
 

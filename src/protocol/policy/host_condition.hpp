@@ -73,6 +73,9 @@ struct SpeedReport {
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
   bool is_stop_requested = false;
+  // The agent knew of the stop before it knew of any failure. Ranks learn of a stop only from an agent, so if no host
+  // has this, no failure follows from the stop.
+  bool has_stop_preceded_failure = false;
   int crash_count = 0;            // The recent epochs and recoveries in which a rank of this agent has crashed.
   bool is_epoch_running = false;  // The host has an epoch with the current placement, which has not failed.
   bool has_timed_out = false;     // A call timed out in that epoch.
@@ -93,7 +96,8 @@ struct HostCondition {
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tuple_cat(
-        std::tuple(pack_flags(self.is_draining, self.is_stop_requested, self.is_epoch_running, self.has_timed_out),
+        std::tuple(pack_flags(self.is_draining, self.is_stop_requested, self.is_epoch_running, self.has_timed_out,
+                              self.has_stop_preceded_failure),
                    pack_flags(self.has_failed_disk, self.has_data_sets, self.is_in_stage, self.is_in_loop,
                               self.needs_idle_hosts),
                    OmittedIfDefault(self.release)),

@@ -12,11 +12,13 @@ namespace {
 
 // After a rank has failed permanently, the others have this long, plus the call timeout, to report it and exit.
 constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
-// The agent may learn of a signal or a stop this much later than a rank. See may_follow_from_stop.
+// A scheduler's SIGTERM may reach the agent this much later than a rank. See may_follow_from_signal.
 constexpr Nanoseconds kSignalSkewNs = 250'000'000;
 // In a stop, a rank that SIGTERM would kill has this long to poll for the request, and then to save its state.
 constexpr Nanoseconds kPollTimeoutNs = 500'000'000;
 constexpr Nanoseconds kSaveTimeoutNs = 20'000'000'000;
+// Every response of every host repeats the message of a failure.
+constexpr std::size_t kMaxErrorBytes = 1024;
 
 // A rank of this host has called poll_job_request() in the current epoch.
 bool is_job_request_polled(const HostedCommunicator& job) {
@@ -25,6 +27,13 @@ bool is_job_request_polled(const HostedCommunicator& job) {
 
 bool is_view_change_pending(const HostedCommunicator& job) {
   return job.get_epoch() != nullptr && job.get_epoch()->is_frozen() && !job.get_epoch()->get_decision();
+}
+
+// A rank that has left the job for an error of its own needs no explanation of why it is not restarted.
+std::optional<std::string> find_deliberate_failure(const RankExit& rank_exit, ConnectionState connection,
+                                                   const std::string& exit_message) {
+  if (!rank_exit.error || rank_exit.is_signal || connection == ConnectionState::kOpen) return std::nullopt;
+  return rank_exit.error->empty() || rank_exit.error->size() > kMaxErrorBytes ? exit_message : *rank_exit.error;
 }
 
 }  // namespace
@@ -78,9 +87,10 @@ void HostTermination::abandon_host(Nanoseconds now, const TerminationReason& rea
   terminate_job(now, reason);
 }
 
-// A scheduler may signal a rank before its agent. Likewise, a rank that obeys a stop on another host fails the epoch,
-// and that view change may arrive before the coordinator's directive.
-bool HostTermination::may_follow_from_stop(const RankExit& rank_exit, ConnectionState connection) const {
+// A scheduler signals a job's processes in any order, so a rank may die, and fail the calls of the others, before any
+// agent has the signal. No message orders those two events. A stop that an agent already knows needs no such delay: see
+// HostCondition::has_stop_preceded_failure.
+bool HostTermination::may_follow_from_signal(const RankExit& rank_exit, ConnectionState connection) const {
   if (rank_exit.exit_status == kStoppedExitStatus) return phase_ == Phase::kRunning;
   if (rank_exit.exit_status == 0 || phase_ >= Phase::kStopping || has_job_failed_ || has_declared_) return false;
   const bool has_left_failed_epoch =
@@ -93,7 +103,7 @@ void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, C
   RANKSCAN_ASSERT(!exit_ && !deferred_exits_.contains(rank_exit.rank));
   // A rank that has obeyed a stop has not failed, and no tick may have seen that stop yet.
   follow_job(now);
-  if (may_follow_from_stop(rank_exit, connection)) {
+  if (may_follow_from_signal(rank_exit, connection)) {
     deferred_exits_[rank_exit.rank] = {rank_exit, connection, now + kSignalSkewNs};
   } else {
     resolve_rank_exit(now, rank_exit, connection);
@@ -103,7 +113,7 @@ void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, C
 void HostTermination::resolve_deferred_exits(Nanoseconds now) {
   std::erase_if(deferred_exits_, [&](const auto& entry) {
     const auto& [rank_exit, connection, deadline] = entry.second;
-    const bool is_due = now >= deadline || !may_follow_from_stop(rank_exit, connection);
+    const bool is_due = now >= deadline || !may_follow_from_signal(rank_exit, connection);
     if (is_due) resolve_rank_exit(now, rank_exit, connection);
     return is_due;
   });
@@ -134,7 +144,8 @@ void HostTermination::resolve_rank_exit(Nanoseconds now, const RankExit& rank_ex
     restart_rank(rank, false);
   } else if (refusal) {
     const std::string reason = describe_restart_refusal(*refusal, options_.restart_policy, termination);
-    terminate_job(now, {.message = fmt::format("{}, and is not restarted because {}", message, reason),
+    terminate_job(now, {.message = find_deliberate_failure(rank_exit, connection, message)
+                                       .value_or(fmt::format("{}, and is not restarted because {}", message, reason)),
                         .exit_status = rank_exit.exit_status,
                         .is_root_cause = !is_signalled && job_.has_left_running_epoch(rank),
                         .has_left_failed_subgroup = core_.has_left_failed_subgroup(rank)});
@@ -283,7 +294,7 @@ JobOutcome HostTermination::make_result() const {
   const std::optional<int> incomplete_rank = platform_.find_incomplete_rank();
   if (!incomplete_rank) return {OutcomeKind::kComplete, "the job is complete", EXIT_SUCCESS};
   if (phase_ != Phase::kRunning || platform_.is_launcher_terminating()) {
-    return {OutcomeKind::kStopped, "the job was stopped", kStoppedExitStatus};
+    return make_stopped_outcome();
   }
   return {OutcomeKind::kFailed, fmt::format("rank {} has not completed", *incomplete_rank), EXIT_FAILURE};
 }
@@ -320,11 +331,13 @@ HostExit HostTermination::make_exit() const {
     const std::string message = fmt::format("host {} has drained, and has left the job", formation_.get_self().host_id);
     return {ExitCause::kDrain, {OutcomeKind::kStopped, message, kStoppedExitStatus}, signal_};
   }
+  if (std::optional<std::string> message = formation_.describe_missed_end())
+    return {ExitCause::kMissedEnd, {.message = std::move(*message)}, signal_};
   const std::optional<TerminationReason> reason = job_.get_termination();
   const bool has_stopped = (job_.has_result() && make_result().kind == OutcomeKind::kStopped) ||
                            (is_failure(reason) && reason.value().is_stop);
   if (phase_ != Phase::kRunning || has_stopped) {
-    return {ExitCause::kSignal, {OutcomeKind::kStopped, "the job was stopped", kStoppedExitStatus}, signal_};
+    return {ExitCause::kSignal, make_stopped_outcome(), signal_};
   }
   return {ExitCause::kFailure, is_failure(reason)
                                    ? make_outcome(reason.value())

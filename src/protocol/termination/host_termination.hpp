@@ -31,6 +31,7 @@ enum class ExitCause : std::uint8_t {
   kAgreedOutcome,
   kDrain,            // The job continues without this host.
   kUnreleasedDrain,  // The same, but it may need data that only this host has.
+  kMissedEnd,        // The job has ended before this launcher had joined it.
   kFailure,          // The host has not learned an outcome, as in the next case.
   kSignal,           // Or a stop.
 };
@@ -101,7 +102,7 @@ class HostTermination {
   void kill_ranks(Nanoseconds now);
   void report_result(Nanoseconds now);
   bool should_exit(Nanoseconds now);
-  [[nodiscard]] bool may_follow_from_stop(const RankExit& rank_exit, ConnectionState connection) const;
+  [[nodiscard]] bool may_follow_from_signal(const RankExit& rank_exit, ConnectionState connection) const;
   [[nodiscard]] JobOutcome make_result() const;
   [[nodiscard]] HostExit make_exit() const;
   [[nodiscard]] Nanoseconds get_deferred_sigterm_time() const;

@@ -27,6 +27,8 @@ struct JobOutcome {
   static auto get_fields(auto& self) { return std::tie(self.kind, self.message, self.exit_status); }
 };
 
+inline JobOutcome make_stopped_outcome() { return {OutcomeKind::kStopped, "the job was stopped", kStoppedExitStatus}; }
+
 // `reason` has a nonzero exit status.
 inline JobOutcome make_outcome(const TerminationReason& reason) {
   return {reason.is_stop ? OutcomeKind::kStopped : OutcomeKind::kFailed, reason.message, reason.exit_status};

@@ -5,11 +5,12 @@
 namespace rankscan::protocol {
 namespace {
 
-// In order of precedence: a declaration, a stop without a failed host, the first failure or stop, and completion.
-// Returns nullopt if it needs further results.
-std::optional<JobOutcome> derive_outcome(const OutcomePollResult& poll_result) {
+// In order of precedence: a declaration, a stop that has preceded all failures or has none, the first failure or stop,
+// and completion. Returns nullopt if it needs further results.
+std::optional<JobOutcome> derive_outcome(const OutcomePollResult& poll_result, bool has_stop_preceded_failure) {
   const ResponseSummary& summary = poll_result.summary;
   if (summary.declared_outcome) return summary.declared_outcome;
+  if (has_stop_preceded_failure && summary.has_failed()) return make_stopped_outcome();
   std::optional<JobOutcome> worst;
   for (const HostResponse* response : poll_result.hosts) {
     const std::optional<JobOutcome>& result = response->state.result;
@@ -26,11 +27,12 @@ std::optional<JobOutcome> derive_outcome(const OutcomePollResult& poll_result) {
 
 void OutcomeSelector::on_response(const HostResponse& response) {
   is_outcome_awaited_ |= response.state.result.has_value();
+  has_stop_preceded_failure_ |= response.state.condition.has_stop_preceded_failure;
   if (audit_) audit_->on_response(response);
 }
 
 std::optional<JobOutcome> OutcomeSelector::select_outcome(Nanoseconds now, const OutcomePollResult& poll_result) {
-  std::optional<JobOutcome> outcome = derive_outcome(poll_result);
+  std::optional<JobOutcome> outcome = derive_outcome(poll_result, has_stop_preceded_failure_);
   if (outcome && outcome->kind != OutcomeKind::kFailed && !membership_.outputs.is_empty()) {
     if (std::exchange(audited_kind_, outcome->kind) != outcome->kind) {
       audit_.emplace(now, options_, membership_, ++audit_count_);

@@ -32,7 +32,8 @@ class OutcomeSelector {
  private:
   const FormationOptions& options_;
   const Membership& membership_;
-  bool is_outcome_awaited_ = false;  // A host has reported a result.
+  bool is_outcome_awaited_ = false;         // A host has reported a result.
+  bool has_stop_preceded_failure_ = false;  // On any host.
   std::optional<OutputAudit> audit_;
   std::uint32_t audit_count_ = 0;
   OutcomeKind audited_kind_ = OutcomeKind::kFailed;

@@ -22,6 +22,8 @@ struct RankExit {
   int restart_count = 0;    // Against --max-restarts.
   bool was_hung = false;
   bool is_abandoned = false;  // The process could not be reaped.
+  // Present if the program reports its own errors. Unless it is empty, it is the error for which the rank has exited.
+  std::optional<std::string> error{};
 };
 
 // A rank's use of the job's communicator when its process ended.

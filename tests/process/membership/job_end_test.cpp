@@ -91,8 +91,8 @@ TEST_P(JobEndAfterReboot, AStopIgnoresTheFailureOfTheRepeatedRanks) {
                  get_program_path("ending_rank"), std::to_string(GetParam())});
   wait_for_complete_host(GetParam());
   reboot_host(GetParam());
-  ASSERT_TRUE(wait_until(
-      [&] { return !find_matches(get_launcher(GetParam()).read_standard_error(), "the job failed").empty(); }));
+  ASSERT_TRUE(wait_for_matches(get_launcher(GetParam()), "cannot assemble all ranks", 1));
+  wait_for_complete_host(GetParam());
   const ProcessResult result = stop_job();
   EXPECT_EQ(result.exit_status, 0) << result;
   expect_exit_status({0, 1, 2}, kSigtermStatus);

@@ -31,13 +31,5 @@ TEST_F(KnownIssueReplayJob, AHostThatStartsAfterTheEndLearnsThatTheJobHasSucceed
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "--recover-timeout");
 }
 
-TEST_F(KnownIssueReplayJob, AnInvalidRowGivesOnlyItsOwnMessage) {
-  write_file({0}, "trades.csv", make_trades(0) + "X,S0,buy,many,1\n");
-  const ProcessResult result = run_on_hosts({0}, "replay -n 1 --trades trades.csv");
-  ASSERT_THAT(result.standard_error, HasSubstr("trades.csv: line 2002"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.standard_error, testing::Not(HasSubstr("is not restarted"))),
-                          "is not restarted");
-}
-
 }  // namespace
 }  // namespace rankscan::test

@@ -303,7 +303,7 @@ void SimulatedHost::kill_process(int rank, int signal) {
 }
 
 void SimulatedHost::record_failure(const TerminationReason& reason) {
-  if (memory_.result.failure_status == 0) memory_.result.failure_status = reason.exit_status;
+  if (!memory_.result.failure && reason.exit_status != 0) memory_.result.failure = make_outcome(reason);
 }
 
 void SimulatedHost::print_warning(const std::string& message) { job_.trace_event(message); }
@@ -492,7 +492,8 @@ void SimulatedHost::exit_launcher(const HostExit& exit) {
   LauncherResult& result = memory_.result;
   if (exit.cause == ExitCause::kFailure) record_failure({exit.outcome.message, exit.outcome.exit_status});
   if (exit.outcome.kind == OutcomeKind::kStopped) result.termination_signal = SIGTERM;
-  result.is_drained = exit.cause == ExitCause::kDrain;
+  if (exit.cause == ExitCause::kDrain) result.departure = exit.outcome.message;
+  if (exit.cause == ExitCause::kMissedEnd) result.missed_end = exit.outcome.message;
   result.is_drain_refused = exit.is_drain_refused;
   result.has_joined_job = get_membership() != nullptr;
   job_.on_host_exit(command_.port, {exit.outcome.message, result.get_exit_status()});

@@ -159,9 +159,9 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   void record_rank_success(int rank) override { memory_.succeeded_ranks.insert(rank); }
   void record_signalled_ranks() override { memory_.were_ranks_signalled = true; }
   [[nodiscard]] bool is_launcher_terminating() const override { return memory_.result.termination_signal != 0; }
-  [[nodiscard]] bool has_launcher_outcome() const override { return memory_.result.agreed_status.has_value(); }
+  [[nodiscard]] bool has_launcher_outcome() const override { return memory_.result.outcome.has_value(); }
   void record_failure(const TerminationReason& reason) override;
-  void record_outcome(const JobOutcome& outcome) override { memory_.result.agreed_status = outcome.exit_status; }
+  void record_outcome(const JobOutcome& outcome) override { memory_.result.outcome = outcome; }
   void print_warning(const std::string& message) override;
 
   SimulatedJob& job_;

@@ -14,7 +14,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -186,10 +185,6 @@ int main() try {
   std::int64_t iteration = 0;
   run_with_recovery(job, [&] { run_attempt(job, iteration); }).throw_if_failed();
   job.declare_job_complete();
-} catch (const rankscan::Error& error) {
-  std::printf("failed: %s\n", error.what());
-  // With another status, the job can count as failed if this rank exits before its agent has learned of the stop.
-  return error.status().code() == rankscan::StatusCode::kInterrupted ? 128 + SIGTERM : EXIT_FAILURE;
 } catch (const std::exception& error) {
   std::printf("failed: %s\n", error.what());
   return EXIT_FAILURE;

@@ -6,18 +6,40 @@
 namespace rankscan::protocol {
 namespace {
 
+const JobOutcome kCompleteOutcome{OutcomeKind::kComplete, "", EXIT_SUCCESS};
+
+// Each bit of `flags` sets one field.
+LauncherResult make_result(const std::optional<JobOutcome>& outcome, unsigned flags) {
+  LauncherResult result{.outcome = outcome, .has_joined_job = (flags & 1U) != 0};
+  if ((flags & 2U) != 0) result.failure = {OutcomeKind::kFailed, "rank 1 exited", 2};
+  if ((flags & 4U) != 0) result.termination_signal = SIGTERM;
+  if ((flags & 8U) != 0) result.departure = "host 1 has drained";
+  if ((flags & 16U) != 0) result.local_failure = "output was lost";
+  return result;
+}
+
 TEST(LauncherResult, IsZeroOnlyForAnAgreedCompletionWithoutALocalFailure) {
-  for (const std::optional<int> agreed_status : {std::optional<int>(), {0}, {3}, {143}}) {
-    for (unsigned flags = 0; flags < 32; ++flags) {
-      const LauncherResult result{agreed_status,     (flags & 1U) != 0 ? 2 : 0, (flags & 2U) != 0 ? SIGTERM : 0,
-                                  (flags & 4U) != 0, (flags & 8U) != 0,         false,
-                                  (flags & 16U) != 0};
-      EXPECT_EQ(result.get_exit_status() == 0, agreed_status == 0 && !result.has_local_failure) << flags;
-      if (agreed_status.value_or(0) != 0) {
-        EXPECT_EQ(result.get_exit_status(), agreed_status) << flags;
-      }
-    }
+  for (unsigned flags = 0; flags < 32; ++flags) {
+    EXPECT_NE(make_result(std::nullopt, flags).get_exit_status(), 0) << flags;
+    const LauncherResult result = make_result(kCompleteOutcome, flags);
+    EXPECT_EQ(result.get_exit_status(), result.local_failure.empty() ? 0 : 1) << flags;
   }
+}
+
+TEST(LauncherResult, AnAgreedFailureOrStopAloneDeterminesTheStatusAndTheLastLine) {
+  for (unsigned flags = 0; flags < 32; ++flags) {
+    const LauncherResult failure = make_result(JobOutcome{OutcomeKind::kFailed, "rank 0 exited", 3}, flags);
+    EXPECT_EQ(failure.get_exit_status(), 3) << flags;
+    EXPECT_EQ(failure.describe_end(), "error: the job failed: rank 0 exited") << flags;
+    const LauncherResult stop = make_result(make_stopped_outcome(), flags);
+    EXPECT_EQ(stop.get_exit_status(), 143) << flags;
+    EXPECT_EQ(stop.describe_end(), "the job was stopped before it was complete") << flags;
+  }
+}
+
+TEST(LauncherResult, AHostWithoutTheOutcomeDoesNotSayThatTheJobHasFailed) {
+  const LauncherResult result{.failure = JobOutcome{.message = "rank 1 exited"}, .has_joined_job = true};
+  EXPECT_EQ(result.describe_end(), "error: this host has failed without learning the job's outcome: rank 1 exited");
 }
 
 TEST(LauncherResult, AHostOfAJobReportsSigtermOnlyAfterADrainOrAnAgreedStop) {
@@ -25,14 +47,14 @@ TEST(LauncherResult, AHostOfAJobReportsSigtermOnlyAfterADrainOrAnAgreedStop) {
   EXPECT_EQ(result.get_exit_status(), 143);
   result.has_joined_job = true;
   EXPECT_EQ(result.get_exit_status(), 1);
-  result.is_drained = true;
+  result.departure = "host 1 has drained";
   EXPECT_EQ(result.get_exit_status(), 143);
 }
 
 TEST(LauncherResult, AHostWhoseDrainHasStoppedTheJobFailsUnlessTheJobIsComplete) {
-  LauncherResult result{.agreed_status = 143, .termination_signal = SIGTERM, .is_drain_refused = true};
+  LauncherResult result{.outcome = make_stopped_outcome(), .termination_signal = SIGTERM, .is_drain_refused = true};
   EXPECT_EQ(result.get_exit_status(), 1);
-  result.agreed_status = 0;
+  result.outcome = kCompleteOutcome;
   EXPECT_EQ(result.get_exit_status(), 0);
 }
 
