@@ -209,7 +209,8 @@ int Launcher::run() {
     }
   }
   agent::delay_termination_signals();
-  const protocol::LauncherResult result = job_status_->get_result();
+  protocol::LauncherResult result = job_status_->get_result();
+  result.may_have_other_launchers = options_.node_count > 0;
   const int exit_status = result.get_exit_status();
   if (exit_status == EXIT_SUCCESS && state_file_) CompletedJobs(state_file_->get_path(), options_).record_completion();
   report_end(result);

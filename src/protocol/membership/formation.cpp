@@ -234,6 +234,7 @@ void Formation::run_reconfiguration(Nanoseconds now) {
 // A new tree gets its first tick in the next call, after the caller has named the paths to warm.
 void Formation::on_tick(Nanoseconds now) {
   resume_job(now);
+  if (!is_excluded_) check_next_job_deadline(now);
   if (is_excluded_) return;
   if (now >= request_time_) {
     outbox_.emplace_back(newer_peer_, MembershipRequest{});
@@ -280,7 +281,7 @@ Nanoseconds Formation::get_next_deadline() const {
   if (first_membership_) return store_.get_next_deadline();
   if (announcer_) return std::min(announcer_->get_next_deadline(), store_.get_next_deadline());
   return std::min({store_.get_next_deadline(), request_time_, tree_ ? tree_->get_next_deadline() : kNever,
-                   membership_ ? kNever : join_client_.get_next_deadline(),
+                   membership_ ? kNever : std::min(join_client_.get_next_deadline(), next_job_deadline_),
                    rendezvous_ ? rendezvous_->get_next_deadline() : kNever,
                    reconfiguration_ && !summary_.is_released ? reconfiguration_->get_next_deadline() : kNever});
 }

@@ -101,7 +101,7 @@ class Formation {
   [[nodiscard]] bool has_job_ended() const { return announcer_.has_value(); }
   // Absent unless the job has ended with an outcome, and this host's launcher started before that was proposed.
   [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
-  // Present if the job has ended with an outcome that get_outcome() withholds. It states that outcome.
+  // Present if this launcher knows an outcome of the job, but has not taken part in it. It states that outcome.
   [[nodiscard]] std::optional<std::string> describe_missed_end() const;
   [[nodiscard]] const std::optional<JobOutcome>& get_declared_outcome() const { return summary_.declared_outcome; }
   // The loss of this host can no longer change the outcome that was declared.
@@ -118,7 +118,10 @@ class Formation {
   bool refuse_other_job(const Peer& sender, const Join& join, bool is_addressed);
   [[nodiscard]] std::optional<std::string> describe_disagreement(const JobIdentity& job, const std::string& owner,
                                                                  const Peer& sender, const Join& join) const;
-  void on_refusal(const Refusal& refusal);
+  void on_refusal(Nanoseconds now, const Refusal& refusal);
+  void inform_late_host(const Peer& sender, const Join& join);
+  void record_missed_end(Nanoseconds now, std::string description);
+  void check_next_job_deadline(Nanoseconds now);
   void on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end);
   void on_progress(Nanoseconds now, const ResponseSummary& summary, const std::vector<JobInquiry>& inquiries);
   void on_misaddressed_message(const Peer& sender, const FormationBody& body);
@@ -159,6 +162,9 @@ class Formation {
   std::vector<JobInquiry> inquiries_;
   std::string identity_conflict_;  // The latest between this host and another, before the first membership.
   std::optional<std::string> disagreement_;
+  std::string missed_end_;  // Set if a job with this host's identity has ended without it since the agent started.
+  Nanoseconds next_job_deadline_ =
+      kNever;  // This host then leaves, unless another has shown that a job starts or runs.
   std::shared_ptr<const Membership> first_membership_;  // Built by this host, and not stored yet.
 
   std::shared_ptr<const Membership> membership_;
@@ -168,6 +174,7 @@ class Formation {
   std::set<int> warm_hosts_;  // Of the epoch of placement_.
   std::optional<StartTree> tree_;
   std::optional<EndAnnouncer> announcer_;
+  std::map<std::uint64_t, Peer> late_hosts_;  // By incarnation. They have asked to join after the declaration.
   Nanoseconds conclusion_time_ = kNever;
   Nanoseconds response_time_ = 0;
   Nanoseconds quorum_start_time_ = kNever;  // Of the latest interval of contact with a quorum.

@@ -18,6 +18,7 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   if (const auto* const join = std::get_if<Join>(&message.body)) {
     if (refuse_other_job(sender, *join, message.receiver_incarnation == options_.self.incarnation)) return;
     join_client_.on_join(join->destination);
+    inform_late_host(sender, *join);
   }
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
@@ -42,9 +43,11 @@ void Formation::on_job_message(Nanoseconds now, const Peer& sender, const Format
     return;
   }
   if (const auto* const refusal = std::get_if<Refusal>(&message.body)) {
-    on_refusal(*refusal);
+    on_refusal(now, *refusal);
     return;
   }
+  // The sender is starting the next job, or runs it.
+  if (!message.view || message.view->phase == JobPhase::kRunning) next_job_deadline_ = kNever;
   // A launcher that has not joined the job is no sign that the job runs.
   if (!membership_ || (message.view && membership_->find_host(sender.host_id))) contact_time_ = now;
   const bool is_handled = handle_unversioned_message(now, sender, message);

@@ -82,13 +82,16 @@ struct Join {
   }
 };
 
-// Answers the Join of a host that belongs to another job.
+// Answers the Join of a host that belongs to another job, or that is too late for this one.
 struct Refusal {
   std::string reason;
   bool is_final = false;         // False if the sender may be about to exit, and so to free its address.
   bool is_disagreement = false;  // Both hosts are meant for one job, which fails.
+  bool is_too_late = false;      // The receiver has the identity of a job that is complete, or has been declared so.
 
-  static auto get_fields(auto& self) { return std::tie(self.reason, self.is_final, self.is_disagreement); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.reason, self.is_final, self.is_disagreement, self.is_too_late);
+  }
 };
 
 // Answers a message that did not name the receiver's incarnation. The fields echo a Join, and are otherwise zero.

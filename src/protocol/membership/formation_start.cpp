@@ -101,8 +101,9 @@ bool Formation::refuse_other_job(const Peer& sender, const Join& join, bool is_a
 }
 
 // With several contacts, another one may lead to this host's job.
-void Formation::on_refusal(const Refusal& refusal) {
+void Formation::on_refusal(Nanoseconds now, const Refusal& refusal) {
   if (membership_) return;
+  if (refusal.is_too_late) return record_missed_end(now, refusal.reason);
   identity_conflict_ = refusal.reason;
   if (refusal.is_disagreement && !disagreement_) disagreement_ = refusal.reason;
   if (refusal.is_final && options_.contacts.size() == 1) exclude_host(refusal.reason);
@@ -169,6 +170,7 @@ std::string Formation::describe_missing_hosts() const {
         "; an earlier job of this host may still be running, so a new job also needs a majority of its hosts, "
         "or --force-new-job";
   }
+  if (!membership_ && !missed_end_.empty()) description += "; " + missed_end_;
   if (!membership_ && !identity_conflict_.empty()) description += "; " + identity_conflict_;
   return description;
 }

@@ -45,7 +45,7 @@ LauncherEnd select_end(const LauncherResult& result) {
   }
   const JobOutcome failure = result.failure.value_or(JobOutcome{.message = "its agent has reported no result"});
   const char* const subject =
-      result.has_joined_job ? "this host has failed without learning the job's outcome" : "the job failed";
+      result.may_have_other_launchers ? "this host has failed without learning the job's outcome" : "the job failed";
   return {failure.exit_status, fmt::format("error: {}: {}", subject, failure.message)};
 }
 

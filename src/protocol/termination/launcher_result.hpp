@@ -18,7 +18,8 @@ struct LauncherResult {
   std::string departure;              // If not empty, the job has stated that it can finish without this host.
   std::string missed_end;             // If not empty, it says how the job has ended without this launcher.
   bool is_drain_refused = false;      // The job has stopped because it cannot finish without this host.
-  bool has_joined_job = false;        // The job may have other launchers, and this one or an earlier one was in it.
+  bool may_have_other_launchers = false;
+  bool has_joined_job = false;  // It may have other launchers, and this one or an earlier one was in the job.
 
   // It is 0 only if the hosts have agreed that the job is complete.
   [[nodiscard]] int get_exit_status() const;

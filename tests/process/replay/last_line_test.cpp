@@ -42,5 +42,17 @@ TEST_F(LastLine, OfAFailedConversionMentionsNoRestart) {
   EXPECT_THAT(get_last_line(result), StartsWith("rankscan: error: the job failed: "));
 }
 
+// No host remains that could tell it the outcome, and it may be the first host of a resume.
+TEST_F(LastLine, OfAHostThatStartsAfterTheEndDoesNotSayThatTheJobHasFailed) {
+  const std::string words = "replay -n 3 --generate 100 --start-timeout 500ms";
+  for (const int host : {0, 1}) start_command(host, words + make_job_options(3, host));
+  ASSERT_EQ(wait_for_job().exit_status, 0);
+  const ProcessResult result = run_on_machine(words + " --recover-timeout 1s" + make_job_options(3, 2), 2);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(get_last_line(result),
+              AllOf(StartsWith("rankscan: error: this host has failed without learning the job's outcome"),
+                    HasSubstr("waited 1s (--recover-timeout)")));
+}
+
 }  // namespace
 }  // namespace rankscan::test

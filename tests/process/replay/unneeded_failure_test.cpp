@@ -7,8 +7,6 @@
 namespace rankscan::test {
 namespace {
 
-using testing::HasSubstr;
-
 using KnownIssueReplayJob = HostDirectories;
 
 TEST_F(KnownIssueReplayJob, EventsThatAreLostWithAllTheirHostsAreConvertedAgain) {
@@ -20,15 +18,6 @@ TEST_F(KnownIssueReplayJob, EventsThatAreLostWithAllTheirHostsAreConvertedAgain)
   kill_host(2);
   const ProcessResult result = wait_for_job();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "host has an intact copy of partition");
-}
-
-// No host remains that could tell it the outcome, so it waits for all of --recover-timeout.
-TEST_F(KnownIssueReplayJob, AHostThatStartsAfterTheEndLearnsThatTheJobHasSucceeded) {
-  const std::string words = "replay -n 3 --generate 100 --start-timeout 500ms --closing ../closing.csv";
-  for (const int host : {0, 1}) start_command(host, words + make_job_options(3, host));
-  ASSERT_EQ(wait_for_job().exit_status, 0);
-  const ProcessResult result = run_on_machine(words + " --recover-timeout 1s" + make_job_options(3, 2), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "--recover-timeout");
 }
 
 }  // namespace

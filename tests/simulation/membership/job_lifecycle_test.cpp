@@ -565,6 +565,51 @@ TEST(Outcome, ReachesAHostWhosePartitionHealsJustAfterTheEnd) {
   job.expect_completion({1, 2, 3});
 }
 
+// The host at port 3 is lost, and starts again at each moment from the declaration until the others have exited.
+TEST(LateHost, LearnsWithinSecondsThatTheJobIsComplete) {
+  for (const bool has_state : {false, true}) {
+    for (Nanoseconds delay_ns = 0;; delay_ns += 100 * kMillisecondNs) {
+      SCOPED_TRACE(testing::PrintToString(std::pair(has_state, delay_ns)));
+      RunningJob job(3);
+      for (const auto& [port, host] : job.get_hosts()) host->pause_ranks();
+      job.kill_host(3);
+      job.get_host(1).declare_job_complete();
+      for (const std::uint16_t port : Ports{1, 2}) job.get_host(port).end_ranks(make_complete());
+      job.run_for(delay_ns);
+      if (!has_state) job.get_command(3).disk = nullptr;
+      job.restart_launchers({3});
+      job.run_for(10 * kMillisecondNs);  // For its first Join.
+      if (!job.get_hosts().contains(1)) {
+        EXPECT_GT(delay_ns, 3 * kSecondNs);
+        break;
+      }
+      ASSERT_TRUE(job.run_until_exited({1, 2, 3}, 20 * kSecondNs));
+      job.expect_exit_status({1, 2}, 0);
+      const TerminationReason& exit = job.get_exits().at(3);
+      EXPECT_TRUE(exit.exit_status == 0 || exit.message.starts_with("the job is complete, but")) << exit.message;
+    }
+  }
+}
+
+TEST(LateHost, StaysForARepetitionOfTheJobThatAnotherHostHasBegun) {
+  RunningJob job(3);
+  const std::uint64_t job_id = job.get_job_id();
+  for (const auto& [port, host] : job.get_hosts()) host->pause_ranks();
+  job.kill_host(3);
+  job.get_host(1).declare_job_complete();
+  for (const std::uint16_t port : Ports{1, 2}) job.get_host(port).end_ranks(make_complete());
+  job.get_command(3).disk = nullptr;
+  job.restart_launchers({3});
+  ASSERT_TRUE(job.run_until_exited({1, 2}));
+  job.run_for(5 * kSecondNs);
+  job.restart_launchers({1});
+  job.run_for(60 * kSecondNs);
+  job.restart_launchers({2});
+  ASSERT_TRUE(job.run_until_step());
+  EXPECT_NE(job.get_job_id(), job_id);
+  job.expect_completion({1, 2, 3});
+}
+
 TEST(Outcome, IsInheritedByARestartedAgentButNotByANewLauncher) {
   RunningJob job(3);
   job.expect_completion({1, 2, 3});

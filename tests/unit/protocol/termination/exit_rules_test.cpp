@@ -38,7 +38,7 @@ TEST(LauncherResult, AnAgreedFailureOrStopAloneDeterminesTheStatusAndTheLastLine
 }
 
 TEST(LauncherResult, AHostWithoutTheOutcomeDoesNotSayThatTheJobHasFailed) {
-  const LauncherResult result{.failure = JobOutcome{.message = "rank 1 exited"}, .has_joined_job = true};
+  const LauncherResult result{.failure = JobOutcome{.message = "rank 1 exited"}, .may_have_other_launchers = true};
   EXPECT_EQ(result.describe_end(), "error: this host has failed without learning the job's outcome: rank 1 exited");
 }
 
