@@ -2,13 +2,29 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <vector>
 
 #include "system/process_info.hpp"
 
 namespace rankscan {
+namespace {
+
+std::vector<pid_t> list_processes() {
+  std::vector<pid_t> processes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error); entry != std::filesystem::directory_iterator();
+       entry.increment(error)) {
+    const auto process = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    if (process > 0) processes.push_back(process);
+  }
+  return processes;
+}
+
+}  // namespace
 
 // The groups come first, so that a killed connected process's script does not run its next command.
 void SignalTargets::send_signal(int signal) const {
@@ -28,11 +44,8 @@ SignalTargets find_signal_targets(const std::set<pid_t>& connected_processes,
   }
   SignalTargets targets{.connected_processes = connected_processes};
   std::set<pid_t> examined_groups = {::getpgrp()};
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error); entry != std::filesystem::directory_iterator();
-       entry.increment(error)) {
-    const auto process = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-    const pid_t group = process > 0 ? ::getpgid(process) : 0;
+  for (const pid_t process : list_processes()) {
+    const pid_t group = ::getpgid(process);
     // For kill(), the groups 0 and 1 have other meanings.
     if (group <= 1 || examined_groups.contains(group)) continue;
     const pid_t session = ::getsid(process);
@@ -48,6 +61,12 @@ SignalTargets find_signal_targets(const std::set<pid_t>& connected_processes,
     examined_groups.insert(group);
   }
   return targets;
+}
+
+bool has_live_process(const std::set<pid_t>& groups) {
+  return !groups.empty() && std::ranges::any_of(list_processes(), [&groups](pid_t process) {
+    return groups.contains(::getpgid(process)) && !has_process_exited(process);
+  });
 }
 
 }  // namespace rankscan

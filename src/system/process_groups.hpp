@@ -24,4 +24,7 @@ struct SignalTargets {
 SignalTargets find_signal_targets(const std::set<pid_t>& connected_processes,
                                   const std::function<bool(pid_t process, pid_t group)>& is_selected);
 
+// A zombie stays in its group for as long as its parent does not reap it, and does not count.
+bool has_live_process(const std::set<pid_t>& groups);
+
 }  // namespace rankscan

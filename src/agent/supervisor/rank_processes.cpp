@@ -136,11 +136,11 @@ void RankProcesses::kill_all_ranks() const {
 
 bool RankProcesses::has_orphans() {
   forget_empty_groups();
-  return !signalled_groups_.empty() || std::ranges::any_of(assigned_ranks_, [this](int rank) {
-    const std::optional<pid_t> connected_process =
-        memory_.has_rank_succeeded(rank) ? std::nullopt : memory_.find_connected_process(rank);
-    return connected_process && !has_process_exited(*connected_process);
-  });
+  return has_live_process(signalled_groups_) || std::ranges::any_of(assigned_ranks_, [this](int rank) {
+           const std::optional<pid_t> connected_process =
+               memory_.has_rank_succeeded(rank) ? std::nullopt : memory_.find_connected_process(rank);
+           return connected_process && !has_process_exited(*connected_process);
+         });
 }
 
 void RankProcesses::kill_orphans() const {

@@ -1,5 +1,4 @@
 // timeout(1) runs each rank's program in a new process group.
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <csignal>
@@ -114,18 +113,17 @@ TEST(OrphanedProgram, MayFinishWithinTheGracePeriod) { expect_orphan_to_finish("
 TEST(OrphanedProgram, MayFinishWithinAnUnlimitedGracePeriod) { expect_orphan_to_finish("--grace-period none"); }
 
 // The daemon never reaps timeout(1). See journal/bugs/processes/program-outlives-its-script.md.
-TEST(KnownIssueOrphanedProgram, AGroupWithOnlyAZombieDelaysNoStop) {
+TEST(OrphanedProgram, AGroupWithOnlyAZombieDelaysNoStop) {
   constexpr const char* kScript = R"((timeout 100 sh -c 'echo started; exec sleep 100' &
       exec setsid sh -c 'echo daemon=$$; exec sleep 100 >/dev/null 2>&1') & sleep 100)";
-  Subprocess job(make_rankscan_command("run -n 1 --grace-period 2s --", {"sh", "-c", kScript}));
+  Subprocess job(make_rankscan_command("run -n 1 --grace-period 20s --", {"sh", "-c", kScript}));
   ASSERT_TRUE(wait_for_matches(job, R"(started|daemon=\d+)", 2));
   const pid_t daemon = std::stoi(find_matches(job.read_standard_output(), R"(daemon=(\d+))").at(0));
   EXPECT_TRUE(wait_until([&] { return read_command_line(daemon).starts_with("sleep"); }));
   ::kill(job.get_pid(), SIGTERM);
   const std::string errors = job.wait().standard_error;
   ::kill(daemon, SIGKILL);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::Not(testing::HasSubstr("--grace-period"))),
-                          "killed the ranks that still ran");
+  EXPECT_THAT(errors, testing::Not(testing::HasSubstr("--grace-period")));
 }
 
 }  // namespace
