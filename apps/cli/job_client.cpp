@@ -54,7 +54,7 @@ void add_job_client_options(CLI::App& command, JobClientOptions& options) {
   command.add_option("--rendezvous", options.rendezvous, "HOST:PORT of any host of the job, or several with commas")
       ->required();
   command.add_option("--key-file", options.key_file, "The job key")->required();
-  add_duration_option(command, "--timeout", options.timeout_ns, "Time to wait for the answer (default: 15s)");
+  add_timeout_option(command, "--timeout", options.timeout_ns, "Time to wait for the answer (default: 15s)");
 }
 
 protocol::StatusResponse request_report(const JobClientOptions& options) {

@@ -24,15 +24,6 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
   return command.add_option_function<std::string>(name, convert, description);
 }
 
-// LaunchOptions takes 0 for the default, whereas a user may mean no limit.
-void add_timeout_option(CLI::App& command, const std::string& name, Nanoseconds& timeout_ns,
-                        const std::string& description) {
-  add_duration_option(command, name, timeout_ns, description)->check([](const std::string& text) {
-    return parse_duration(text) == 0 ? fmt::format("expected a positive duration, or none for no limit, got '{}'", text)
-                                     : "";
-  });
-}
-
 // `stage_value` is that of job::apply_relocation_defaults.
 std::string describe_default(const LaunchOptions& options, std::string_view plain_value, std::string_view stage_value) {
   return options.is_idempotent
@@ -140,6 +131,16 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Nan
   return add_parsed_option(command, name, "a duration with a unit, such as 500us, 2s or 5min", description,
                            parse_duration, [&duration_ns](Nanoseconds value) { duration_ns = value; })
       ->type_name("DURATION");
+}
+
+// LaunchOptions takes 0 for the default, whereas a user may mean no limit.
+void add_timeout_option(CLI::App& command, const std::string& name, Nanoseconds& timeout_ns,
+                        const std::string& description, Nanoseconds min_timeout_ns) {
+  add_duration_option(command, name, timeout_ns, description)->check([min_timeout_ns](const std::string& text) {
+    if (parse_duration(text).value_or(kNever) >= min_timeout_ns) return std::string();
+    const std::string limit = min_timeout_ns > 1 ? " of at least " + format_duration(min_timeout_ns) : "";
+    return fmt::format("expected a positive duration{}, or none for no limit, got '{}'", limit, text);
+  });
 }
 
 void add_plan_options(CLI::App& command, PlanOptions& options) {

@@ -28,5 +28,8 @@ inline void require_all_hosts_by_default(LaunchOptions& options) {
 // Adds an option whose value is a duration with a unit, such as 500us, 2s or 5min.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Nanoseconds& duration_ns,
                                  const std::string& description);
+// The same for a time limit, which may be `none`.
+void add_timeout_option(CLI::App& command, const std::string& name, Nanoseconds& timeout_ns,
+                        const std::string& description, Nanoseconds min_timeout_ns = 1);
 
 }  // namespace rankscan::cli

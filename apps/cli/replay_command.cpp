@@ -27,6 +27,8 @@
 namespace rankscan::cli {
 namespace {
 
+constexpr Nanoseconds kMinIoTimeoutNs = 1'000'000;  // That of OutputOptions::io_timeout.
+
 struct ReplayOptions {
   LaunchOptions launch = job::apply_relocation_defaults({});
   replay::ReplayConfig config;
@@ -39,8 +41,9 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
   const replay::ReplayProgress& progress = monitor.get_progress();
   auto result = nlohmann::ordered_json::parse(monitor.read_result());
   result["wall_seconds"] = apps::get_seconds_since_launch() - progress.verify_seconds;
-  result["verified"] = options.config.is_verified && progress.verification != replay::Verification::kDifferent;
-  if (options.config.is_verified) result["verify_seconds"] = progress.verify_seconds.load();
+  const bool is_verified = options.config.is_verified || progress.is_verification_required;
+  result["verified"] = is_verified && progress.verification != replay::Verification::kDifferent;
+  if (is_verified) result["verify_seconds"] = progress.verify_seconds.load();
   for (const auto& [stage, seconds] : monitor.list_stage_seconds()) result["stage_seconds"][stage] = seconds;
   for (const auto& [stage, seconds] : monitor.list_idle_seconds()) result["stage_idle_seconds"][stage] = seconds;
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
@@ -205,8 +208,8 @@ void add_replay_command(CLI::App& app, int& exit_status) {
       ->transform(make_integer_range(1))
       ->needs(output);
   add_export_options(*command, config.export_directory, config.export_format)->needs(output);
-  add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
-                      "Time limit of an operation on the output or the closing file (default: 60s)");
+  add_timeout_option(*command, "--io-timeout", config.io_timeout_ns,
+                     "Time limit of an operation on the output or the closing file (default: 60s)", kMinIoTimeoutNs);
   command->add_flag("--verify", config.is_verified, "Compare the result with a sequential replay");
   command->add_option("--commit", options->commit, "When a step's outcome is agreed")
       ->check(CLI::IsMember({"deferred", "blocking"}))

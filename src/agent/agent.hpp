@@ -101,8 +101,8 @@ class Agent final : private protocol::AgentPlatform {
   RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
   DiskMonitor disks_;
   protocol::AgentCore core_;
-  StatusService status_{options_, socket_, core_};
   NoticeService notices_{options_, socket_, core_.get_job().get_formation()};
+  StatusService status_{options_, socket_, core_, notices_};
   protocol::CompletionRequests requests_{core_.get_job(),
                                          job::get_recover_timeout(options_.job, options_.network.spans_machines)};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.

@@ -15,9 +15,15 @@ namespace {
 // Only a host with receivers polls for its ranks' next notice.
 constexpr Nanoseconds kPollIntervalNs = 20'000'000;
 constexpr Nanoseconds kMaxRetransmissionIntervalNs = 200'000'000;
+constexpr Nanoseconds kMinReportedWaitNs = 200'000'000;
 constexpr Nanoseconds kWarningDelayNs = 5'000'000'000;
 
 }  // namespace
+
+std::string describe_notice_wait(const std::vector<int>& host_ids) {
+  return fmt::format("host {}, which has no ranks, to compare its trade files or to receive the books",
+                     fmt::join(host_ids, ", "));
+}
 
 NoticeService::NoticeService(const AgentOptions& options, AgentSocket& socket, const protocol::Formation& job)
     : handlers_(options.notices),
@@ -60,11 +66,15 @@ void NoticeService::warn_of_wait(Nanoseconds now) {
     warning_delay_ns_ = kWarningDelayNs;
   }
   if (now - wait_start_time_ < warning_delay_ns_) return;
-  print_diagnostic(
-      fmt::format("warning: the job has waited {} for host {}, which has no ranks, to compare its trade files or to "
-                  "receive the books; end that host's command to continue without it",
-                  format_duration(warning_delay_ns_), fmt::join(sender_.list_awaited_hosts(), ", ")));
+  print_diagnostic(fmt::format("warning: the job has waited {} for {}; end that host's command to continue without it",
+                               format_duration(warning_delay_ns_), describe_notice_wait(sender_.list_awaited_hosts())));
   warning_delay_ns_ *= 2;
+}
+
+std::optional<int> NoticeService::find_awaited_host(Nanoseconds now) const {
+  if (now < add_duration(wait_start_time_, kMinReportedWaitNs)) return std::nullopt;
+  const std::vector<int> host_ids = sender_.list_awaited_hosts();
+  return host_ids.empty() ? std::nullopt : std::optional(host_ids.front());
 }
 
 Nanoseconds NoticeService::get_next_deadline() const { return std::min(poll_time_, sender_.get_next_deadline()); }

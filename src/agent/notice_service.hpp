@@ -10,6 +10,9 @@
 
 namespace rankscan::agent {
 
+// Follows "waiting for".
+std::string describe_notice_wait(const std::vector<int>& host_ids);
+
 class NoticeService {
  public:
   // The arguments outlive the service. It does nothing without AgentOptions::notices.
@@ -18,6 +21,8 @@ class NoticeService {
   void on_message(Nanoseconds now, const protocol::Address& source, const protocol::NoticeMessage& message);
   void on_tick(Nanoseconds now);
 
+  // One of the hosts for which the ranks have waited for a noticeable time.
+  [[nodiscard]] std::optional<int> find_awaited_host(Nanoseconds now) const;
   [[nodiscard]] Nanoseconds get_next_deadline() const;
 
  private:

@@ -30,14 +30,27 @@ std::vector<int> list_unreported_hosts(const protocol::JobReport& report) {
   return {host_ids.begin(), host_ids.end()};
 }
 
+// The ranks that poll for an idle host's answer are the last in each call, and their hosts seem busy.
+void report_notice_wait(protocol::JobReport& report) {
+  std::set<int> host_ids;
+  for (const protocol::HostActivity& activity : report.activities) host_ids.insert(activity.awaited_idle_host_id);
+  host_ids.erase(-1);
+  if (host_ids.empty()) return;
+  report.progress.wait_description = describe_notice_wait({host_ids.begin(), host_ids.end()});
+  report.slow_hosts.clear();
+  for (protocol::HostActivity& activity : report.activities) activity.late_rank = -1;
+}
+
 }  // namespace
 
 using protocol::HostPhase;
 
-StatusService::StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core)
+StatusService::StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core,
+                             const NoticeService& notices)
     : options_(options),
       socket_(socket),
       core_(core),
+      notices_(notices),
       job_(core.get_job()),
       node_(std::getenv(kLoadLogVariable) != nullptr ? print_diagnostic : protocol::ComparisonLog()) {}
 
@@ -52,6 +65,7 @@ void StatusService::observe_host(Nanoseconds now) {
     performance_.progress = resources->get_epoch()->get_control().read_job_progress();
   }
   activity.host_id = job_.get_formation().get_self().host_id;
+  activity.awaited_idle_host_id = notices_.find_awaited_host(now).value_or(-1);
   if (job_.get_termination() || core_.get_job_action() == protocol::JobAction::kStop) {
     activity.phase = HostPhase::kEnding;
   } else if (core_.get_condition().is_draining) {
@@ -144,6 +158,7 @@ void StatusService::complete_report(Nanoseconds now, protocol::JobReport& report
   const protocol::Formation& formation = job_.get_formation();
   report.rank_count = options_.job.rank_count;
   report.is_voter = formation.is_voter();
+  report_notice_wait(report);
   if (std::string hosts = describe_awaited_hosts(now); !hosts.empty())
     report.progress.wait_description = std::move(hosts);
   // A spare does not learn of an epoch's failure.

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/agent_socket.hpp"
+#include "agent/notice_service.hpp"
 #include "protocol/membership/agent_core.hpp"
 #include "protocol/status/status_node.hpp"
 #include "transport/keys.hpp"
@@ -14,7 +15,8 @@ namespace rankscan::agent {
 class StatusService {
  public:
   // The arguments outlive the service.
-  StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core);
+  StatusService(const AgentOptions& options, AgentSocket& socket, protocol::AgentCore& core,
+                const NoticeService& notices);
 
   void on_message(Nanoseconds now, const protocol::StatusMessage& message) { node_.on_message(now, message); }
   void on_request(Nanoseconds now, const protocol::Address& source, const protocol::StatusRequest& request);
@@ -32,6 +34,7 @@ class StatusService {
   const AgentOptions& options_;
   AgentSocket& socket_;
   protocol::AgentCore& core_;
+  const NoticeService& notices_;
   const protocol::HostedCommunicator& job_;
   protocol::Key token_key_ = transport::generate_key();
   protocol::StatusNode node_;

@@ -21,11 +21,12 @@ struct HostActivity {
   HostLoad load;
   std::uint8_t stolen_percent = 0;  // The greatest share of its processor time that a hypervisor has taken lately.
   bool is_in_stage = false;
-  StageWork stage_work{};  // Only in a stage. It is not optional, because Packed needs rows of one size.
+  StageWork stage_work{};         // Only in a stage. It is not optional, because Packed needs rows of one size.
+  int awaited_idle_host_id = -1;  // The ranks wait for this host's answer to a notice.
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_id, self.phase, self.busy_percent, self.round_trip_us, self.late_rank, self.late_percent,
-                    self.load, self.stolen_percent, self.is_in_stage, self.stage_work);
+                    self.load, self.stolen_percent, self.is_in_stage, self.stage_work, self.awaited_idle_host_id);
   }
 };
 

@@ -62,6 +62,8 @@ TEST(Usage, AnOptionWithoutAValueDoesNotConsumeTheNextArgument) {
 TEST(Usage, AZeroTimeoutAndANanLossAreRefused) {
   expect_usage_error("run -n 2 --timeout 0 -- true", "--timeout: expected a positive duration, or none");
   expect_usage_error("run -n 2 --recover-timeout 0s -- true", "--recover-timeout: expected a positive duration");
+  expect_usage_error("replay -n 1 --generate 1 --io-timeout 999us", "--io-timeout: expected a positive duration of at");
+  expect_usage_error("stop --rendezvous 127.0.0.1:9 --key-file none --timeout 0", "--timeout: expected a positive");
   expect_usage_error("run -n 2 --virtual-nodes 2 --link-loss nan -- true", "--link-loss");
 }
 

@@ -182,7 +182,9 @@ TEST_F(ReplayOutcome, TheOtherHostsVerifyAlsoAfterTheOnlyHostWithTheOptionHasLef
   expect_exit_status({2}, kStoppedStatus);
   const FileDescriptor reader(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));
   for (const int host : {0, 1}) {
-    EXPECT_TRUE(parse_replay_result(get_launcher(host).wait())["stage_seconds"].contains("verify")) << host;
+    const nlohmann::json result = parse_replay_result(get_launcher(host).wait());
+    EXPECT_TRUE(result["stage_seconds"].contains("verify")) << host;
+    EXPECT_EQ(result["verified"], true) << host;
   }
 }
 

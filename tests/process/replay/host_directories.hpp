@@ -69,9 +69,13 @@ class HostDirectories : public testing::Test {
 
   // Without `node_rank`, the host is a spare.
   [[nodiscard]] std::string make_job_options(std::size_t host_count, std::optional<std::size_t> node_rank) const {
-    return fmt::format(" --nodes {} {} --rendezvous {} --key-file {} --state-directory state-{}", host_count,
-                       node_rank ? fmt::format("--node-rank {}", *node_rank) : "--spare",
-                       make_rendezvous(9000 + 100 * job_count_), key_file_, job_count_);
+    return fmt::format(" --nodes {} {}{} --state-directory state-{}", host_count,
+                       node_rank ? fmt::format("--node-rank {}", *node_rank) : "--spare", make_client_options(),
+                       job_count_);
+  }
+  // For `rankscan status` and `rankscan stop`.
+  [[nodiscard]] std::string make_client_options() const {
+    return fmt::format(" --rendezvous {} --key-file {}", make_rendezvous(9000 + 100 * job_count_), key_file_);
   }
 
   [[nodiscard]] bool has_message(int host, const std::string& text) const {

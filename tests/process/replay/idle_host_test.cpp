@@ -98,9 +98,12 @@ TEST_F(SlowIdleHost, ItsDifferingCopyFailsTheJobAlsoAfterTheRecoverTimeout) {
   expect_objection(0, "late.csv");
 }
 
-TEST_F(SlowIdleHost, TheJobContinuesOnceItsCommandHasEnded) {
+TEST_F(SlowIdleHost, TheStatusNamesItAndTheJobContinuesOnceItsCommandHasEnded) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   ASSERT_NO_FATAL_FAILURE(start_waiting_job("5s"));
+  const std::string status = run_rankscan("status" + make_client_options()).standard_output;
+  EXPECT_THAT(status, testing::ContainsRegex("waiting for  host [0-9]+, which has no ranks"));
+  EXPECT_THAT(status, testing::Not(HasSubstr("late rank")));
   kill_host(1);
   const ProcessResult result = wait_for_host(0);
   EXPECT_EQ(result.exit_status, 0) << result;
