@@ -6,6 +6,7 @@ import signal
 import time
 from typing import Callable
 
+from campaign_exits import EXIT_TIMEOUT_S
 from campaign_job import DISK_NAMES, CampaignJob
 from job import Process, wait_until
 
@@ -15,14 +16,16 @@ FAULTS = ("kill-rank kill-agent kill-launcher reboot replace replace power-loss 
 NIGHT_FAULTS = ("join join resize-all pause-series pause-series pause-series kill-leader kill-leader kill-leader "
                 "kill-ranks kill-ranks pause-leader drop-tcp drop-tcp").split()
 SERIES_DURATIONS_S = (0.2, 0.4, 0.5, 0.6, 0.8, 1.2)
-# These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
-FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
-# Each of these is allowed at any moment after the job's start, and has no duration, so no verdict depends on timing.
-SINGLE_FAULTS = ("destroy", "kill-leader", "destroy-silently", "kill-agent", "kill-rank", "kill-launcher")
-STATE_LOSING_FAULTS = ("replace", "old-disk")
+FINAL_FAULTS = ("destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition reboot "
+                "replace").split()
+# Each of these is allowed at any moment after the job's start, and ends at an event, so no verdict depends on timing.
+# They are the rows of the runbook's table that are neither about disks nor about the input.
+SINGLE_FAULTS = ("destroy", "kill-leader", "destroy-silently", "kill-agent", "kill-rank", "kill-launcher", "pause-host",
+                 "pause-rank", "cut-off", "drain", "reboot", "stop", "kill-all")
+# The manual promises nothing if a majority loses its state, and no release while a host has not rejoined the job.
+FAULTS_THAT_NEED_ALL_VOTERS = ("replace", "old-disk", "destroy", "destroy-silently", "drain", "stop-all", "resize-all")
 DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
-MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
-EXIT_TIMEOUT_S = 40
+MAX_SHORT_ABSENCE_S = 3  # The others wait 5 s for a host with ranks that has not received the outcome.
 END_TIMEOUT_S = 70
 MACHINE_WITHOUT_INPUT = 1  # After its replacement.
 
@@ -40,16 +43,15 @@ class FaultDriver:
     def inject_fault(self, stage: str = "") -> None:
         """If `stage` is given, it first waits for that one or a later one."""
         job = self._job
+        fault = self._random.choice(FAULTS + NIGHT_FAULTS * bool(stage))
+        self._wait_for_voters(fault)
         if stage:
-            self._wait_for_voters()
             wait_until(lambda: job.has_reached_stage(stage) or self.is_job_ending(), END_TIMEOUT_S)
         if self.is_job_ending():
             return
         machine = self._random.choice([0, *job.machines] if stage else job.machines)  # Host 0 assigns the tasks.
-        fault = self._random.choice(FAULTS + NIGHT_FAULTS * bool(stage))
         duration_s = self._random.choice(DURATIONS_S)
-        if fault in STATE_LOSING_FAULTS:
-            self._wait_for_voters()
+        self._wait_for_voters(fault)
         job.record_event(f"{fault} {machine} {duration_s}" + (f" in {job.stage}" if stage else ""))
         if fault.endswith("-all"):
             self._restart_job(fault)
@@ -68,7 +70,8 @@ class FaultDriver:
     def inject_final_fault(self) -> None:
         """Hits the last checkpoint, the commit, the work after it, or the agreement on the outcome."""
         job = self._job
-        self._wait_for_voters()
+        fault = self._random.choice(FINAL_FAULTS)
+        self._wait_for_voters(fault)
         triggers: dict[str, Callable[[], bool]] = {
             "last steps": lambda: (progress := job.read_progress())[0] == "steps" and progress[1] > 0.9,
             "commit": job.has_commit_record, "closing": lambda: job.has_closing_file() or job.has_result()}
@@ -76,8 +79,7 @@ class FaultDriver:
         wait_until(lambda: triggers[trigger]() or (trigger == "last steps" and job.has_commit_record())
                    or job.has_ended(), END_TIMEOUT_S)
         time.sleep(self._random.choice([0, self._random.uniform(0, 0.02), self._random.uniform(0, 0.3)]))
-        machine, fault = self._random.choice(job.machines), self._random.choice(FINAL_FAULTS)
-        duration_s = min(self._random.choice(DURATIONS_S), MAX_FINAL_DURATION_S)
+        machine, duration_s = self._random.choice(job.machines), self._random.choice(DURATIONS_S)
         if job.has_ended() or not all(launcher.is_running() for launcher in job.launchers.values()):
             return
         job.record_event(f"at {trigger}: {fault} {machine} {duration_s}")
@@ -89,18 +91,38 @@ class FaultDriver:
         wait_until(lambda: job.has_reached_stage(stage) or job.has_ended(), END_TIMEOUT_S)
         machine = self._random.choice(job.machines)
         job.record_event(f"{fault} {machine} in {job.stage}")
-        self._inject_last_fault(fault, machine, 0)
+        if fault in ("stop", "kill-all"):
+            self._restart_job(fault)
+        elif fault == "cut-off":
+            self._cut_off_machines([machine])
+            self._wait_for_takeover(machine)
+            job.heal_links([machine])
+        elif fault == "pause-host":
+            for process in self._list_processes(machine, "host"):
+                job.launchers[machine].signal_process(process, signal.SIGSTOP)
+            self._wait_for_takeover(machine)
+            job.launchers[machine].continue_processes()
+        elif fault == "pause-rank":  # Its agent must kill it.
+            for process in self._list_processes(machine, "rank"):
+                process.send_signal(signal.SIGSTOP)
+        else:
+            self._inject_last_fault(fault, machine, 0)
+
+    def _wait_for_takeover(self, machine: int) -> None:
+        """The job can end without one if the machine's ranks have made their last call."""
+        self._job.record_loss(machine)
+        wait_until(lambda: self._job.count_takeovers() > 0 or self._job.has_ended(), END_TIMEOUT_S)
 
     def _inject_last_fault(self, fault: str, machine: int, duration_s: float) -> None:
-        if self._disturb_machine(fault, machine, duration_s):
-            return
-        self._end_launcher(fault, machine)
-        if fault.startswith("destroy"):
-            self._job.erase_disk(machine)
+        if fault in ("reboot", "replace"):
+            self._restart_machine(fault, machine, duration_s)
+        elif not self._disturb_machine(fault, machine, duration_s):
+            self._end_launcher(fault, machine)
+            if fault.startswith("destroy"):
+                self._job.erase_disk(machine)
 
-    def _wait_for_voters(self) -> None:
-        """Until a returned host has its vote again, the loss of another disk can be that of a majority."""
-        if self._has_injected_fault:
+    def _wait_for_voters(self, fault: str) -> None:
+        if self._has_injected_fault and fault in FAULTS_THAT_NEED_ALL_VOTERS:
             wait_until(lambda: self._job.do_all_machines_vote() or self._job.has_ended(), 10)
 
     def _list_processes(self, machine: int, role: str) -> list[Process]:
@@ -120,7 +142,7 @@ class FaultDriver:
 
     def _record_absence(self, machines: list[int], duration_s: float) -> None:
         """If the job ends meanwhile, such a machine has its part of the output, but may never print a result."""
-        for machine in machines if duration_s > MAX_FINAL_DURATION_S else []:
+        for machine in machines if duration_s > MAX_SHORT_ABSENCE_S else []:
             self._job.record_loss(machine)
 
     def _disturb_machine(self, fault: str, machine: int, duration_s: float) -> bool:
@@ -142,7 +164,7 @@ class FaultDriver:
             self._record_absence(machines, duration_s)
             self._cut_off_machines(machines, fault == "one-way")
             time.sleep(duration_s)
-            self._job.network.heal_links()
+            self._job.heal_links(machines)
         elif fault == "drop-tcp":
             self._job.network.drop_tcp_packets(machine, duration_s)
         else:
@@ -159,20 +181,14 @@ class FaultDriver:
 
     def _end_launcher(self, fault: str, machine: int) -> None:
         job = self._job
+        job.record_loss(machine)
         if fault in ("drain", "kill-launcher"):
-            job.record_loss(machine)
-            if fault == "drain":
-                job.launchers[machine].terminate()
-            else:
-                job.launchers[machine].get_process().send_signal(signal.SIGKILL)
+            job.signal_launcher(machine, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
             job.wait_for_exits([machine], EXIT_TIMEOUT_S)
             return
         if fault in ("power-loss", "destroy-silently"):
-            job.record_loss(machine)
             self._cut_off_machines([machine])
-            job.launchers[machine].kill()
-        else:
-            job.kill_machine(machine)
+        job.kill_machine(machine)
 
     def _restart_machine(self, fault: str, machine: int, duration_s: float) -> None:
         job = self._job
@@ -184,7 +200,7 @@ class FaultDriver:
         self._end_launcher(fault, machine)
         time.sleep(duration_s)
         job.network.heal_links()
-        if self.is_job_ending():
+        if not job.has_any_launcher():  # A launcher would now be the first of a resume.
             return
         if fault in ("replace", "old-disk"):
             job.erase_disk(machine)
@@ -204,13 +220,14 @@ class FaultDriver:
 
     def _restart_job(self, fault: str) -> None:
         job = self._job
-        for launcher in job.launchers.values():
-            launcher.kill() if fault == "kill-all" else launcher.terminate()
+        if fault == "stop":
+            job.request_stop(self._random.choice(job.machines))
+        for machine in job.machines if fault != "stop" else []:
+            job.kill_machine(machine) if fault == "kill-all" else job.signal_launcher(machine, signal.SIGTERM)
         job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
         if fault == "resize-all":
             job.rank_count = self._random.randint(len(job.machines), 2 * job.rank_count)
             job.record_event(f"{job.rank_count} ranks")
-        if not job.has_ended():
-            for machine in job.machines:
-                job.start_machine(machine)
+        if set(job.get_exit_statuses()) != {0} and not job.has_any_launcher():
+            job.resume_job()
             time.sleep(1)

@@ -11,20 +11,19 @@ import time
 from pathlib import Path
 from typing import Any, Optional
 
+from campaign_exits import EVENT_PREFIX, RENDEZVOUS_MACHINES, LauncherRun, check_exits
 from campaign_input import INPUT_NAME, ReplayInput
+from campaign_stages import StageReader
 from cluster import Network, make_rendezvous_options
 from job import Job, wait_until
-from launch import KEEP_DIRECTORIES_PATTERN
 
-RENDEZVOUS_MACHINES = (0, 1, 2)
 DISK_NAMES = ("output", "export", "state", INPUT_NAME)
 SHARED_NAMES = ("output", "export", "closing.csv")
 # The job restarts a rank that crashes, so only the log shows it. No injected fault causes these.
 CRASH_PATTERN = re.compile(r"SIG(ABRT|SEGV|BUS|FPE|ILL)|[Aa]ssertion|terminate called")
-EXPECTED_STATUSES = (0, 143, -signal.SIGKILL, -signal.SIGTERM)  # SIGTERM can precede the launcher's handler.
 REPAIR_TIMEOUT_S = 100
-RECOVER_TIMEOUT_S = 300  # The default of --recover-timeout.
-MAX_START_DELAY_S = 1  # From the start of a launcher until it has found a running job.
+# The stages that report no progress, and the file that precedes each.
+STAGE_FILES = {"export marker": "closing.csv", "export check": "export/_export.json"}
 ERASED_NAME = "erased"  # In a machine's directory: its disk at the latest erasure, where the job cannot find it.
 
 
@@ -62,10 +61,11 @@ class CampaignJob:
         self._start_time = time.monotonic()
         self._key_options = ["--key-file", str(directory / "job.key")]
         self._losses: dict[int, int] = {}  # By machine: the recovery count at its latest loss.
-        self._erased_machines: set[int] = set()  # Those that have not started since.
-        self._start_times: dict[int, float] = {}  # Of each machine's latest launcher, as is the next.
-        self._exit_times: dict[int, float] = {}
-        self._earlier_violations: list[str] = []  # Of the launchers that have been replaced.
+        self._erasure_times: dict[int, float] = {}  # Of the disks that were erased since their latest loss.
+        self._runs: list[LauncherRun] = []  # Of all launchers, in the order of their starts.
+        self._has_stop_request = False
+        self._earlier_violations: list[str] = []  # Of the launchers before the latest resume.
+        self._stage_readers: dict[int, StageReader] = {}  # Of each machine's latest launcher.
         self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
@@ -84,14 +84,13 @@ class CampaignJob:
         self.events.append(f"{time.monotonic() - self._start_time:.2f} {text}")
         for launcher in self.launchers.values():
             with launcher.error_path.open("a") as log:
-                log.write(f"== {self.events[-1]}\n")
+                log.write(f"{EVENT_PREFIX}{self.events[-1]}\n")
 
     def start_machine(self, machine: int, has_input: bool = True) -> None:
         if machine in self.launchers and self.launchers[machine].is_running():
             return
         if machine in self.launchers:
             self.launchers[machine].kill()  # It ends the thread that records the exit time.
-            self._earlier_violations += self._check_exit(machine)
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
         for name in SHARED_NAMES if self._is_shared else ():
@@ -99,7 +98,6 @@ class CampaignJob:
             (target.parent if target.suffix else target).mkdir(parents=True, exist_ok=True)
             if not (directory / name).is_symlink():
                 (directory / name).symlink_to(target)
-        self._erased_machines.discard(machine)
         is_added = machine == self._input.host_count
         self._input.install_input(machine, directory, has_input and not is_added)
         self.record_event(f"start {machine}")
@@ -111,8 +109,20 @@ class CampaignJob:
              *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
              "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
              "--log-format", "text", *self._input.get_options()], directory)
-        self._start_times[machine] = time.monotonic()
-        self.launchers[machine].watch_exit(lambda _: self._exit_times.update({machine: time.monotonic()}))
+        self._runs.append(LauncherRun(machine, self.launchers[machine]))
+        self.launchers[machine].watch_exit(self._runs[-1].record_exit)
+        self._stage_readers[machine] = StageReader(self.launchers[machine])
+
+    def resume_job(self) -> None:
+        """All launchers must have exited."""
+        self._earlier_violations += check_exits(self._runs, self._has_stop_request)
+        self._runs.clear()
+        self._has_stop_request = False
+        for machine in self.machines:
+            self.start_machine(machine)
+
+    def _get_run(self, machine: int) -> LauncherRun:
+        return next(run for run in reversed(self._runs) if run.machine == machine)
 
     def add_machine(self) -> None:
         """Does nothing if the job has had one added."""
@@ -124,13 +134,30 @@ class CampaignJob:
         """Precedes the end of the machine's launcher, or its absence."""
         self._losses.pop(machine, None)  # The latest loss is the last entry.
         self._losses[machine] = self._count_recoveries()
+        self._erasure_times.pop(machine, None)
 
     def kill_machine(self, machine: int) -> None:
-        self.record_loss(machine)
+        self._get_run(machine).was_killed = True
         self.launchers[machine].kill()
 
+    def signal_launcher(self, machine: int, number: signal.Signals) -> None:
+        run = self._get_run(machine)
+        run.was_killed |= number == signal.SIGKILL
+        run.was_terminated |= number == signal.SIGTERM
+        run.job.get_process().send_signal(number)
+
+    def request_stop(self, machine: int) -> None:
+        self._has_stop_request = True
+        self._run_request(machine, "stop")
+
+    def heal_links(self, machines: list[int]) -> None:
+        """`machines` have been cut off."""
+        self.network.heal_links()
+        for machine in machines:
+            self._get_run(machine).heal_time = time.monotonic()
+
     def erase_disk(self, machine: int) -> None:
-        self._erased_machines.add(machine)
+        self._erasure_times[machine] = time.monotonic()
         directory = self.get_directory(machine)
         shutil.rmtree(directory / ERASED_NAME, ignore_errors=True)
         (directory / ERASED_NAME).mkdir()
@@ -139,8 +166,11 @@ class CampaignJob:
                 (directory / name).rename(directory / ERASED_NAME / name)
 
     def _get_final_directory(self, machine: int) -> Path:
-        """Returns where the machine's files are as its latest launcher has left them."""
-        return self.get_directory(machine) / (ERASED_NAME if machine in self._erased_machines else "")
+        """Returns where the files are that the machine's latest launcher with ranks has left."""
+        run = self._get_run(machine)
+        is_erased = machine in self._erasure_times and (run.start_time < self._erasure_times[machine]
+                                                        or run.get_status() != 0)
+        return self.get_directory(machine) / (ERASED_NAME if is_erased else "")
 
     def get_exit_statuses(self) -> list[Optional[int]]:
         return [self.launchers[machine].wait_for_exit(0) for machine in self.machines]
@@ -154,10 +184,18 @@ class CampaignJob:
     def has_commit_record(self) -> bool:
         return any(self._directory.glob("machine-*/output/commit-*"))
 
+    def has_any_launcher(self) -> bool:
+        return any(launcher.is_running() for launcher in self.launchers.values())
+
     def has_reached_stage(self, stage: str) -> bool:
         stages = self._input.stages
-        self.stage = self.read_progress()[0]
+        entered = {name for reader in self._stage_readers.values() for name in reader.list_entered_stages()}
+        entered |= {name for name, path in STAGE_FILES.items() if any(self._directory.glob(f"machine-*/{path}"))}
+        self.stage = next((name for name in reversed(stages) if name in entered), "")
         return self.stage in stages and stages.index(self.stage) >= stages.index(stage)
+
+    def count_takeovers(self) -> int:
+        return sum(launcher.read_standard_error().count("takeover: ") for launcher in self.launchers.values())
 
     def has_result(self) -> bool:
         return any(launcher.output_path.stat().st_size > 0 for launcher in self.launchers.values())
@@ -180,12 +218,14 @@ class CampaignJob:
     def _read_status(self, machines: list[int]) -> Optional[dict[str, Any]]:
         """Returns the first answer."""
         for machine in (machine for machine in machines if self.launchers[machine].is_running()):
-            result = subprocess.run([*self.network.get_command_prefix(machine), self._program, "status", "--json",
-                                     "--timeout", "300ms", *make_rendezvous_options(machine), *self._key_options],
-                                    capture_output=True, check=False)
+            result = self._run_request(machine, "status", "--json", "--timeout", "300ms")
             if result.returncode == 0:
                 return dict(json.loads(result.stdout))
         return None
+
+    def _run_request(self, machine: int, *arguments: str) -> "subprocess.CompletedProcess[bytes]":
+        return subprocess.run([*self.network.get_command_prefix(machine), self._program, *arguments,
+                               *make_rendezvous_options(machine), *self._key_options], capture_output=True, check=False)
 
     def _count_recoveries(self) -> int:
         return sum(len(re.findall(r"recovery \d+ on host", launcher.error_path.read_text(errors="replace")))
@@ -195,29 +235,6 @@ class CampaignJob:
         text = self.launchers[machine].output_path.read_text()
         result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
         return result
-
-    def _has_missed_job(self, machine: int) -> bool:
-        """A launcher that starts after the end waits for the next job, and fails at --recover-timeout.
-
-        The job must be complete, and no rendezvous host may have run for MAX_START_DELAY_S beside that launcher.
-        """
-        statuses = {other: self.launchers[other].wait_for_exit(0) for other in self.machines if other != machine}
-        last_line = self.launchers[machine].read_standard_error().rstrip().rpartition("\n")[2]
-        return (0 in statuses.values() and "cannot assemble all ranks: waited" in last_line
-                and all(self._exit_times[other] < self._start_times[machine] + MAX_START_DELAY_S
-                        for other in RENDEZVOUS_MACHINES if statuses.get(other) == 0))
-
-    def _check_exit(self, machine: int) -> list[str]:
-        """No fault of the campaign lasts into a drain, so the job must release each host that gets SIGTERM."""
-        launcher = self.launchers[machine]
-        status = launcher.wait_for_exit(0)
-        if status is None:
-            return [f"machine {machine} has not exited"]
-        if KEEP_DIRECTORIES_PATTERN.search(launcher.read_standard_error()):
-            return [f"machine {machine} has the status {status}, and must keep its directories"]
-        if status in EXPECTED_STATUSES or (status == 1 and self._has_missed_job(machine)):
-            return []
-        return [f"machine {machine} has the status {status}"]
 
     def _find_crashes(self) -> list[str]:
         return [f"a process of machine {machine} has crashed: {line}" for machine, launcher in self.launchers.items()
@@ -241,8 +258,7 @@ class CampaignJob:
             (self._corrupted_directory / "manifest.json").unlink()
         for pattern in ("export/part-*", *(["output/part-*"] if self._is_shared else ["output/events/*"])):
             corrupt_files(self.get_directory(generator.choice(self.machines)), generator, pattern)
-        for machine in self.machines:
-            self.start_machine(machine)
+        self.resume_job()
         self.wait_for_exits(self.machines, REPAIR_TIMEOUT_S)
         statuses = self.get_exit_statuses()
         violations = self.check_result(generator) if set(statuses) == {0} else [f"the statuses are {statuses}"]
@@ -257,8 +273,7 @@ class CampaignJob:
         """
         statuses = self.get_exit_statuses()
         violations = [] if 0 in statuses else ["no status 0"]
-        violations += self._earlier_violations
-        violations += [violation for machine in self.machines for violation in self._check_exit(machine)]
+        violations += self._earlier_violations + check_exits(self._runs, self._has_stop_request)
         violations += self._find_crashes()
         if 0 not in statuses:
             return violations

@@ -97,6 +97,11 @@ class Job:
         self._watcher = threading.Thread(target=lambda: on_exit(self._launcher.wait()))
         self._watcher.start()
 
+    def join_watcher(self) -> None:
+        """Does nothing while the launcher runs."""
+        if self._watcher and not self.is_running():
+            self._watcher.join()
+
     def terminate(self) -> None:
         self._launcher.terminate()
 
@@ -134,5 +139,4 @@ class Job:
                 os.killpg(agent.pid, signal.SIGKILL)
         self._launcher.kill()
         self._launcher.wait()
-        if self._watcher:
-            self._watcher.join()
+        self.join_watcher()

@@ -16,9 +16,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from campaign_faults import END_TIMEOUT_S, EXIT_TIMEOUT_S, SINGLE_FAULTS, FaultDriver
+from campaign_exits import EXIT_TIMEOUT_S, RECOVER_TIMEOUT_S
+from campaign_faults import END_TIMEOUT_S, SINGLE_FAULTS, FaultDriver
 from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput, SmallNightInput, VenueInput
-from campaign_job import RECOVER_TIMEOUT_S, CampaignJob
+from campaign_job import CampaignJob
 from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
 from job import wait_until
 
@@ -53,7 +54,7 @@ def inject_single_fault(job: CampaignJob, replay_input: ReplayInput, generator: 
     """Successive seeds give all pairs of a fault and a stage after the start."""
     stages = replay_input.stages[1:]
     FaultDriver(job, generator, True).inject_single_fault(SINGLE_FAULTS[seed % len(SINGLE_FAULTS)],
-                                                          stages[seed % len(stages)])
+                                                          stages[(seed + seed // len(SINGLE_FAULTS)) % len(stages)])
 
 
 def run_job(program: str, inputs: list[ReplayInput], root: Path, arguments: argparse.Namespace, seed: int) -> bool:
@@ -71,7 +72,6 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, arguments: argp
         os.sched_setaffinity(0, cores)
         (inject_single_fault if arguments.single_fault else inject_random_faults)(job, replay_input, generator, seed)
         wait_until(job.has_ended, END_TIMEOUT_S)
-        job.network.heal_links()
         job.wait_for_exits(job.machines, RECOVER_TIMEOUT_S + EXIT_TIMEOUT_S)
         statuses = job.get_exit_statuses()
         violations = job.check_result(generator)
