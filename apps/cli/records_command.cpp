@@ -20,6 +20,7 @@
 #include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::cli {
@@ -94,10 +95,11 @@ void check_records(const RecordsOptions& options) {
 
 // Under `rankscan run`, all hosts export together.
 void export_records(const RecordsOptions& options) try {
+  set_io_timeout(std::chrono::nanoseconds(replay::ReplayConfig().io_timeout_ns));
   const std::string encoder_version = replay::get_encoder_version(options.export_format);
-  for (const std::string& directory : options.directories) {
-    replay::check_export(options.export_directory, directory, true);
-  }
+  // The stage opens the directory, so that a host whose disk has failed is evicted.
+  for (const std::string& directory : options.directories)
+    replay::check_export_location(options.export_directory, directory);
   const bool is_rank = std::getenv("RANKSCAN_LAUNCH_ID") != nullptr;
   Communicator communicator = is_rank ? Communicator::connect() : replay::connect_local_job();
   const std::unique_ptr<replay::ReplayMonitor> monitor = is_rank ? open_export_monitor() : nullptr;

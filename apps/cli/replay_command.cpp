@@ -61,8 +61,13 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
   }
   replay::ReplayConfig remaining = options.config;
   if (progress.has_closing_file) remaining.closing_path.clear();
-  replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
-                                  [&] { return input.make_local_input(options.config); });
+  try {
+    replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
+                                    [&] { return input.make_local_input(options.config); });
+  } catch (const std::runtime_error&) {
+    launcher_export.retire_stale_files(summary->marker, progress);
+    throw;
+  }
   launcher_export.complete_marker(summary->marker, progress);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("the job is complete, but {}", error.what()));

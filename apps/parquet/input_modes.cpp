@@ -1,5 +1,6 @@
 #include "parquet/input_modes.hpp"
 
+#include <arrow/util/io_util.h>
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
 
@@ -8,6 +9,7 @@
 #include <limits>
 #include <stdexcept>
 #include <string>
+#include <system_error>
 #include <utility>
 
 #include "parquet/column_text.hpp"
@@ -28,11 +30,11 @@ void write_frame(FrameKind kind, std::string_view payload) {
   const FrameHeader header{kind, static_cast<std::uint32_t>(payload.size())};
   if (std::fwrite(&header, sizeof(header), 1, stdout) != 1 ||
       std::fwrite(payload.data(), 1, payload.size(), stdout) != payload.size() || std::fflush(stdout) != 0) {
-    throw std::runtime_error("cannot write to the rankscan command");
+    throw std::system_error(errno, std::generic_category(), "cannot write to the rankscan command");
   }
 }
 
-// A failure of `function` is reported as one of the file, unless memory is exhausted.
+// A failure of `function` is reported as one of the file, unless a system call has failed or memory is exhausted.
 template <typename Function>
 void visit_file(const char* path, const Function& function) {
   try {
@@ -40,6 +42,11 @@ void visit_file(const char* path, const Function& function) {
     properties.enable_buffered_stream();  // Memory then depends on the size of a page, and not of a row group.
     properties.set_page_checksum_verification(true);
     function(*parquet::ParquetFileReader::OpenFile(path, false, properties));
+  } catch (const parquet::ParquetStatusException& error) {
+    const int error_number = error.status().IsOutOfMemory() ? ENOMEM : arrow::internal::ErrnoFromStatus(error.status());
+    // A malformed offset gives EINVAL.
+    error_number == 0 || error_number == EINVAL ? write_frame(FrameKind::kError, error.what())
+                                                : write_frame(FrameKind::kSystemError, std::to_string(error_number));
   } catch (const parquet::ParquetException& error) {
     write_frame(FrameKind::kError, error.what());
   }

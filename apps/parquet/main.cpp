@@ -9,6 +9,7 @@
 
 #include "parquet/input_modes.hpp"
 #include "parquet/output_mode.hpp"
+#include "replay/csv/parquet_protocol.hpp"
 
 namespace {
 
@@ -31,8 +32,12 @@ void run_mode(std::span<char*> arguments) {
 
 int main(int argument_count, char** arguments) try {
   run_mode(std::span(arguments, argument_count).subspan(1));
+  if (!std::cout.flush()) throw std::ios_base::failure("cannot write to the rankscan command");
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
-  return 1;
+  const bool is_host_error = dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+                             dynamic_cast<const std::system_error*>(&error) != nullptr;
+  return is_host_error ? rankscan::replay::parquet_input::kHostErrorStatus
+                       : rankscan::replay::parquet_input::kRefusalStatus;
 }

@@ -9,6 +9,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/time_scanner.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -20,13 +21,8 @@ using parquet_input::FrameKind;
 constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice,  Role::kMultiplier,
                                Role::kFee,      Role::kAmount, Role::kCharge};
 
-std::unique_ptr<ParquetRowReader> start_helper(const std::vector<std::string>& arguments) {
-  try {
-    return std::make_unique<ParquetRowReader>(arguments);
-  } catch (const std::system_error&) {
-    check_parquet_helper();  // Its message says how to get the program.
-    throw;
-  }
+[[noreturn]] void throw_unreadable_file(std::string_view cause) {
+  throw InputError(fmt::format("the Parquet file cannot be read, and may be truncated or corrupt: {}", cause));
 }
 
 // Whether `text` has the form of `sample`, a value of a temporal or boolean column.
@@ -86,18 +82,47 @@ void check_utc_time(const BoundColumn& column, const csv::FileLayout& layout) {
 
 }  // namespace
 
+ParquetRowReader::ParquetRowReader(std::vector<std::string> arguments, std::string file_name)
+    : arguments_(std::move(arguments)), file_name_(std::move(file_name)) {
+  start_helper();
+}
+
+void ParquetRowReader::start_helper() try { helper_.emplace(arguments_); } catch (const HostError& error) {
+  if (error.code().value() == ENOENT) check_parquet_helper();  // Its message says how to get the program.
+  throw;
+}
+
 std::optional<FrameKind> ParquetRowReader::read_frame(std::string& payload) {
+  const std::uint64_t frame_index = frame_count_++;
+  try {
+    return receive_frame(payload);
+  } catch (const ParquetHelperDeath& death) {
+    print_diagnostic(fmt::format("warning: {}; starting it again for {}", death.what(), file_name_));
+  }
+  try {
+    start_helper();
+    for (std::uint64_t index = 0; index < frame_index; ++index) {
+      if (!receive_frame(payload)) throw InputError("the Parquet file has changed while it was read");
+    }
+    return receive_frame(payload);
+  } catch (const ParquetHelperDeath& death) {
+    if (!death.is_crash()) throw;
+    throw_unreadable_file(death.what());
+  }
+}
+
+std::optional<FrameKind> ParquetRowReader::receive_frame(std::string& payload) {
   parquet_input::FrameHeader header;
-  const std::size_t header_bytes = helper_.read_bytes(std::as_writable_bytes(std::span(&header, 1)));
+  const std::size_t header_bytes = helper_.value().read_bytes(std::as_writable_bytes(std::span(&header, 1)));
   payload.resize(header_bytes == sizeof(header) ? header.payload_bytes : 0);
   if (header_bytes == 0) return std::nullopt;
-  if (header_bytes + helper_.read_bytes(std::as_writable_bytes(std::span(payload))) !=
+  if (header_bytes + helper_.value().read_bytes(std::as_writable_bytes(std::span(payload))) !=
       sizeof(header) + payload.size()) {
-    throw std::runtime_error("the output of rankscan-parquet ends within a frame");
+    throw ParquetHelperDeath("the output of rankscan-parquet ends within a frame", false);
   }
-  if (header.kind == FrameKind::kError) {
-    throw InputError(fmt::format("the Parquet file cannot be read, and may be truncated or corrupt: {}", payload));
-  }
+  if (header.kind == FrameKind::kError) throw_unreadable_file(payload);
+  if (header.kind == FrameKind::kSystemError)
+    throw std::system_error(std::stoi(payload), std::generic_category(), "cannot read " + file_name_);
   return header.kind;
 }
 
@@ -107,10 +132,11 @@ void ParquetRowReader::read_rows(std::string& rows) {
   }
 }
 
-ParquetFile::ParquetFile(const File& file) : descriptor_path_(file.get_descriptor_path()), size_(file.get_size()) {
-  const std::unique_ptr<ParquetRowReader> reader = start_helper({"describe", descriptor_path_});
+ParquetFile::ParquetFile(const File& file)
+    : name_(file.get_name()), descriptor_path_(file.get_descriptor_path()), size_(file.get_size()) {
+  ParquetRowReader reader({"describe", descriptor_path_}, name_);
   std::string payload;
-  while (const std::optional<FrameKind> kind = reader->read_frame(payload)) {
+  while (const std::optional<FrameKind> kind = reader.read_frame(payload)) {
     if (kind == FrameKind::kColumn) {
       types_.push_back(static_cast<ColumnType>(payload.at(0)));
       names_.emplace_back(trim_field(std::string_view(payload).substr(1)));
@@ -174,8 +200,10 @@ std::unique_ptr<ParquetRowReader> ParquetFile::open_range(csv::ByteRange range, 
     const bool is_number = binding != nullptr && binding->columns[index].declaration.roles.intersects(kNumberRoles);
     uses += static_cast<char>(!is_read ? ColumnUse::kUnread : is_number ? ColumnUse::kNumber : ColumnUse::kText);
   }
-  return start_helper({"read", descriptor_path_, std::to_string(find_row_group(range.begin)),
-                       std::to_string(find_row_group(range.end)), uses, std::string(1, decimal_separator)});
+  return std::make_unique<ParquetRowReader>(
+      std::vector<std::string>{"read", descriptor_path_, std::to_string(find_row_group(range.begin)),
+                               std::to_string(find_row_group(range.end)), uses, std::string(1, decimal_separator)},
+      name_);
 }
 
 }  // namespace rankscan::replay

@@ -1,5 +1,5 @@
 // A Parquet trade file, whose rows rankscan-parquet supplies as CSV text. A row's line is its number from 1. All
-// functions throw InputError without the file's name.
+// functions throw InputError without the file's name, or std::system_error for a fault of this host.
 #pragma once
 
 #include <cstdint>
@@ -19,15 +19,22 @@ namespace rankscan::replay {
 
 class ParquetRowReader {
  public:
-  explicit ParquetRowReader(const std::vector<std::string>& arguments) : helper_(arguments) {}
+  // `file_name` is for the message of a std::system_error.
+  ParquetRowReader(std::vector<std::string> arguments, std::string file_name);
 
-  // Replaces `payload`. Returns nullopt at the end.
+  // Replaces `payload`. Returns nullopt at the end. If the process dies, another continues at the same frame.
   [[nodiscard]] std::optional<parquet_input::FrameKind> read_frame(std::string& payload);
   // Replaces `rows` by the next whole rows, or by nothing at the end.
   void read_rows(std::string& rows);
 
  private:
-  ParquetHelper helper_;
+  void start_helper();
+  std::optional<parquet_input::FrameKind> receive_frame(std::string& payload);
+
+  std::vector<std::string> arguments_;
+  std::string file_name_;
+  std::optional<ParquetHelper> helper_;
+  std::uint64_t frame_count_ = 0;  // That read_frame has returned.
 };
 
 class ParquetFile {
@@ -49,6 +56,7 @@ class ParquetFile {
   // The first group that begins at `offset` or later.
   [[nodiscard]] std::size_t find_row_group(std::uint64_t offset) const;
 
+  std::string name_;
   std::string descriptor_path_;
   std::uint64_t size_;
   std::vector<std::string> names_;

@@ -9,11 +9,16 @@
 
 namespace rankscan::replay::parquet_input {
 
+// The exit status for a request that no other process would serve either. Any other failure is one of its host.
+inline constexpr int kRefusalStatus = 1;
+inline constexpr int kHostErrorStatus = 3;
+
 enum class FrameKind : std::uint32_t {
-  kColumn,    // A ColumnType, and the name.
-  kRowGroup,  // The row count, as a std::uint64_t.
-  kRows,      // Whole rows, with commas, doubled quotes and line feeds.
-  kError,     // Why the file cannot be read. It is the last frame.
+  kColumn,       // A ColumnType, and the name.
+  kRowGroup,     // The row count, as a std::uint64_t.
+  kRows,         // Whole rows, with commas, doubled quotes and line feeds.
+  kError,        // Why the file cannot be read. It is the last frame.
+  kSystemError,  // Instead of that, if a system call has failed: its errno in decimal digits.
 };
 
 struct FrameHeader {

@@ -4,13 +4,13 @@
 #include <sys/resource.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <map>
 #include <mutex>
 
 #include "loop/output/running_output.hpp"
 #include "replay/export/export_directory.hpp"
 #include "replay/export/file_exporter.hpp"
+#include "system/clock.hpp"
 #include "system/detached_task.hpp"
 
 namespace rankscan::replay {
@@ -102,7 +102,7 @@ class EarlyExport::Writer {
     ::pthread_setname_np(::pthread_self(), "early-export");
     const EarlyExportOptions& options = state_->options;
     // A committed export keeps its files.
-    if (fs::exists(options.export_directory / kExportMarkerName)) return;
+    if (read_export_marker(options.export_directory)) return;
     std::optional<SavedOutput> output;
     if (!wait_until([&] { return (output = loop::open_running_output(options.output_directory)).has_value(); })) return;
     const std::vector<OutputRange> ranges = list_own_ranges(*output, state_->grid, share_.partitions);
@@ -131,11 +131,9 @@ class EarlyExport::Writer {
  private:
   // Returns false after a stop request.
   bool wait_until(const std::function<bool()>& condition) const {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
     while (!stop_token_.stop_requested()) {
       if (condition()) return true;
-      std::condition_variable_any().wait_for(lock, stop_token_, kPollInterval, [] { return false; });
+      sleep_until(std::chrono::steady_clock::now() + kPollInterval, stop_token_);
     }
     return false;
   }

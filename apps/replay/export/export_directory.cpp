@@ -12,6 +12,7 @@
 #include "replay/input/staged_file.hpp"
 #include "system/diagnostic.hpp"
 #include "system/file.hpp"
+#include "system/io_deadline.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -44,6 +45,7 @@ std::optional<std::string> read_text(const fs::path& path) try {
 
 // Returns nullopt if the file does not exist. It does not follow a symbolic link.
 std::optional<struct stat> read_attributes(const fs::path& path) {
+  const WatchedOperation operation("read the attributes of", path);
   if (struct stat attributes{}; ::lstat(path.c_str(), &attributes) == 0) return attributes;
   const std::error_code error(errno, std::generic_category());
   if (!is_missing_file_error(error)) throw fs::filesystem_error("cannot read the attributes", path, error);
@@ -85,8 +87,8 @@ bool is_emptied(const fs::path& directory) {
 // Any process may have created them, and been killed before this. Those on other file systems have existed before.
 void sync_ancestors(const fs::path& file_path) {
   const auto read_device = [](const fs::path& path) {
-    struct stat status {};
-    return ::stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+    const std::optional<struct stat> attributes = read_attributes(path);
+    return attributes ? attributes->st_dev : 0;
   };
   const dev_t device = read_device(file_path);
   for (fs::path path = fs::canonical(file_path); path.has_relative_path() && read_device(path.parent_path()) == device;
@@ -234,6 +236,11 @@ std::set<std::uint64_t> ExportDirectory::list_probe_tokens() const {
     if (name.starts_with(kProbePrefix)) tokens.insert(std::strtoull(&name[kProbePrefix.size()], nullptr, 16));
   }
   return tokens;
+}
+
+std::optional<std::uint64_t> ExportDirectory::find_file_size(std::string_view name) const {
+  const std::optional<struct stat> attributes = read_attributes(get_path(name));
+  return attributes ? std::optional<std::uint64_t>(attributes->st_size) : std::nullopt;
 }
 
 fs::path ExportDirectory::make_staged_path() const {

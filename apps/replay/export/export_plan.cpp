@@ -86,6 +86,11 @@ std::vector<ExportFile> divide_by_bytes(const SavedOutput& output, std::uint64_t
   return files;
 }
 
+bool has_all_ranges(const SavedOutput& output) {
+  return std::ranges::all_of(output.divide_output(UINT64_MAX),
+                             [&](const StoredOutputRange& stored) { return output.contains_range(stored.range); });
+}
+
 }  // namespace
 
 std::vector<OutputRange> divide_range(const SavedOutput& output, const OutputRange& range, const FileGrid& grid) {
@@ -129,7 +134,9 @@ ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& cont
   ExportPlan plan{describe_run(output), std::move(encoder_version)};
   const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
   // A replay's extents of an earlier format have not stored their offsets.
-  if (content.is_local || (output.has_commit_record() && !(plan.run.totals && output.has_earlier_format()))) {
+  const bool lacks_offsets = !content.is_local && plan.run.totals && output.has_earlier_format();
+  plan.needs_offsets = lacks_offsets && output.has_commit_record() && !has_all_ranges(output);
+  if (content.is_local || plan.needs_offsets || (output.has_commit_record() && !lacks_offsets)) {
     plan.files = divide_by_grid(output, grid);
     if (plan.files.empty())
       plan.files = divide_by_bytes(output, range_bytes, plan.run.totals.value_or(RecordTotals()).record_count);

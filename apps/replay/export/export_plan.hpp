@@ -31,6 +31,8 @@ struct ExportFile {
   OutputRange range;
   std::uint64_t copy_count = 1;
   std::optional<std::uint64_t> first_offset{};  // If it was counted. The range then has whole steps.
+  // For ExportPlan::needs_offsets, by RangeSegments. The range determines them, so they are not encoded.
+  std::vector<std::uint64_t> segment_offsets{};
 
   static auto get_fields(auto& self) {
     return std::tie(self.range.first_step, self.range.end_step, self.range.partition_count, self.range.partitions,
@@ -49,10 +51,13 @@ struct ExportPlan {
   std::uint64_t attempt_number = 0;  // See ExportOptions.
   // Of a program's own records, which neither the run's identity nor its digest need to cover.
   std::optional<std::uint64_t> content_hash{};
+  bool needs_offsets = false;  // Some extents have stored none, and no host could count the records of all.
+  // The files are those of a marker whose plan has no record. Their ranges are unknown, so none can be written.
+  bool has_only_committed_files = false;
 
   static auto get_fields(auto& self) {
     return std::tie(self.run, self.encoder_version, self.files, self.export_id, self.plan_id, self.job_id,
-                    self.attempt_number, self.content_hash);
+                    self.attempt_number, self.content_hash, self.needs_offsets, self.has_only_committed_files);
   }
 };
 

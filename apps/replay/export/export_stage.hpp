@@ -23,6 +23,8 @@ struct ExportOptions {
   std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
   std::uint64_t attempt_number = 0;
+  // It runs in the on_finish of a loop that checks its output, so a RecoveryRequest restores a part without a copy.
+  bool can_restore_output = false;
   // Collective: what the marker also vouches for. It is called again if files are lost and written again.
   std::function<void()> before_marker{};
   // Called in the process that runs this host's tasks, before that writes the marker.
@@ -40,6 +42,8 @@ struct ExportSummary {
   std::function<std::string()> make_marker{};  // The marker can be long, and most ranks do not need it.
 };
 
+// Throws OptionError if `directory` is or contains `output_directory`.
+void check_export_location(const std::filesystem::path& directory, const std::filesystem::path& output_directory);
 // For the start of a job. Throws std::runtime_error if `directory` is not
 // writable, is `output_directory`, has other files, or has a finished export although the job is no resume.
 void check_export(const std::filesystem::path& directory, const std::filesystem::path& output_directory,

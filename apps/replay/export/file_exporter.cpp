@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rankscan/status.hpp"
+#include "replay/export/record_offsets.hpp"
 #include "replay/hash.hpp"
 
 namespace rankscan::replay {
@@ -99,8 +100,14 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
     batch_.clear();
   };
   std::optional<std::uint64_t> offset = planned.first_offset;
+  const RangeSegments segments(planned.range);
+  std::optional<std::size_t> segment_index;
   ExtentReader reader(output, planned.range, run_io);
   while (const std::optional<OutputExtent> extent = reader.read_extent()) {
+    if (!planned.segment_offsets.empty()) {
+      const std::size_t index = segments.find_index(*extent);
+      if (std::exchange(segment_index, index) != index) offset = planned.segment_offsets.at(index);
+    }
     const std::uint64_t record_count = source_->begin_extent(*extent, offset).record_count;
     if (offset) *offset += record_count;
     while (source_->select_next_records(UINT64_MAX)) {

@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <climits>
-#include <fstream>
 
 #include "base/field_codec.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/parquet_helper.hpp"
 #include "replay/input/staged_file.hpp"
 #include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
+#include "system/io_deadline.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -23,11 +25,7 @@ std::uint64_t get_process_token() {
   return token;
 }
 
-HostExport::TaskSummary decode_summary(const TaskResult& result) {
-  std::optional summary = decode_fields<HostExport::TaskSummary>(result.summary);
-  if (!summary) throw InputError("the summary of an export task is malformed");
-  return std::move(*summary);
-}
+using Outcome = ExportTaskSummary::Outcome;
 
 bool are_different(std::optional<std::uint64_t> first_hash, std::optional<std::uint64_t> second_hash) {
   return first_hash && second_hash && first_hash != second_hash;
@@ -38,10 +36,13 @@ bool are_different(std::optional<std::uint64_t> first_hash, std::optional<std::u
 bool may_differ_since_release_0_4(const fs::path& path, const ExportedFile& file, ExportFormat format) {
   if (file.totals.record_count == 0) return true;
   if (format != ExportFormat::kCsv) return false;
-  std::ifstream stream(path, std::ios::binary);
+  File stream = File::open_for_reading(path);
+  std::vector<std::byte> buffer(kBatchBytes);
   std::uint64_t line_count = 0;
-  for (std::string line; std::getline(stream, line); ++line_count) {
-    if (line.find('\r') != std::string::npos) return true;
+  while (const std::size_t byte_count = stream.read_next(buffer)) {
+    const Bytes bytes = Bytes(buffer).first(byte_count);
+    if (std::ranges::count(bytes, std::byte{'\r'}) != 0) return true;
+    line_count += std::ranges::count(bytes, std::byte{'\n'});
   }
   return line_count != file.row_count + 1;
 }
@@ -54,11 +55,17 @@ std::string get_host_name() {
 
 }  // namespace
 
+ExportTaskSummary decode_task_summary(const TaskResult& result) {
+  std::optional summary = decode_fields<ExportTaskSummary>(result.summary);
+  if (!summary) throw InputError("the summary of an export task is malformed");
+  return std::move(*summary);
+}
+
 std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResult> results) {
   std::vector<ExportedFile> files;
   for (const TaskResult& result : results) {
-    HostExport::TaskSummary summary = decode_summary(result);
-    if (summary.is_unreadable) return std::nullopt;
+    ExportTaskSummary summary = decode_task_summary(result);
+    if (summary.outcome != Outcome::kHasFile) return std::nullopt;
     files.push_back(std::move(summary.file));
   }
   return files;
@@ -67,6 +74,8 @@ std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResul
 const SavedOutput* HostOutput::try_open() {
   std::call_once(open_flag_, [this] {
     try {
+      const std::string name = "the output directory";
+      const WatchedOperation operation("open", name);
       output_ = options_.open_output();
     } catch (const std::runtime_error& error) {
       error_ = error.what();
@@ -79,6 +88,18 @@ const SavedOutput& HostOutput::open() {
   const SavedOutput* const output = try_open();
   if (output == nullptr) throw UnreadableOutput(error_);
   return *output;
+}
+
+// A paused process must not create a directory that a script has moved after the job's end. So one that disappears is
+// only recorded, and all hosts repeat the export.
+void HostExport::access_directory(const std::function<void()>& access) try {
+  const WatchedOperation operation("access", options_.directory);
+  if (!has_lost_directory_) access();
+} catch (const HostError&) {
+  throw;
+} catch (const std::system_error& error) {
+  if (!is_missing_file_error(error.code())) throw;
+  has_lost_directory_ = true;
 }
 
 void HostExport::open_directory() {
@@ -108,10 +129,11 @@ void HostExport::open_directory() {
       throw_other_export(options_.directory);
     directory_.record_plan(*marker.plan_id, "");
   }
-  const std::vector<std::byte> planned_files = encode_fields(plan_.files);
+  const std::vector<std::byte> planned_files =
+      plan_.has_only_committed_files ? std::vector<std::byte>() : encode_fields(plan_.files);
   directory_.record_plan(plan_.plan_id, {reinterpret_cast<const char*>(planned_files.data()), planned_files.size()});
   staged_paths_.push_back(directory_.create_probe(get_process_token()));
-  const auto is_present = [this](const auto& entry) { return fs::exists(directory_.get_path(entry.first)); };
+  const auto is_present = [this](const auto& entry) { return directory_.find_file_size(entry.first).has_value(); };
   had_all_files_ = marker.files.size() > 1 && std::ranges::all_of(marker.files, is_present);
   const bool has_equal_records = plan_.run.totals || (marker.content_hash && marker.content_hash == plan_.content_hash);
   if (marker.plan_id != plan_.plan_id || !has_equal_records) return;
@@ -123,12 +145,14 @@ void HostExport::open_directory() {
 }
 
 TaskLocality HostExport::get_locality(std::size_t index) {
-  std::call_once(open_flag_, [this] { open_directory(); });
+  if (!is_open_) access_directory([this] { open_directory(); });
+  is_open_ = true;
   const std::scoped_lock lock(mutex_);
   const OutputRange& range = plan_.files[index].range;
   if (intact_files_.contains(index) || (options_.early_export != nullptr && options_.early_export->has_file(range)))
     return TaskLocality::kPreferred;
   if (is_only_host_) return TaskLocality::kAvailable;
+  if (plan_.has_only_committed_files) return TaskLocality::kUnavailable;
   const SavedOutput* const output = output_.try_open();
   // A range without partitions was planned on a host that has all output.
   const bool has_range = output != nullptr && !unreadable_indices_.contains(index) &&
@@ -145,13 +169,18 @@ std::span<const OutputRange> HostExport::list_all_ranges() {
   return all_ranges_;
 }
 
-std::vector<std::byte> HostExport::run_task(const TaskContext& context, std::uint64_t round) try {
-  std::optional<TaskSummary> summary = find_intact_file(context.task_index);
-  return encode_summary(summary ? std::move(*summary) : write_file(context));
+std::vector<std::byte> HostExport::run_task(const TaskContext& context) try {
+  std::optional<TaskSummary> summary;
+  access_directory([&] {
+    summary = find_intact_file(context.task_index);
+    if (!summary && !plan_.has_only_committed_files) summary = write_file(context);
+  });
+  return encode_summary(std::move(summary).value_or(TaskSummary{.outcome = Outcome::kLostFiles}));
 } catch (const UnreadableOutput& error) {
-  if (is_only_host_ || round + 1 >= plan_.files[context.task_index].copy_count) throw;
-  std::call_once(warning_flag_, print_diagnostic, fmt::format("warning: {}; exporting another copy", error.what()));
-  return encode_summary({.is_unreadable = true});
+  if (!is_only_host_ && plan_.files[context.task_index].copy_count > 1)
+    std::call_once(warning_flag_, print_diagnostic, fmt::format("warning: {}; exporting another copy", error.what()));
+  return encode_summary(
+      {.outcome = Outcome::kUnreadableOutput, .read_error = error.what(), .attempt_number = options_.attempt_number});
 }
 
 std::vector<std::byte> HostExport::encode_summary(TaskSummary summary) const {
@@ -171,30 +200,40 @@ std::optional<HostExport::TaskSummary> HostExport::find_intact_file(std::size_t 
   if (!summary) return std::nullopt;
   const bool is_staged = !summary->staged_path.empty();
   const fs::path path = is_staged ? fs::path(summary->staged_path) : directory_.get_path(get_file_name(index));
-  if (!is_staged && is_from_release_0_4_ &&
-      may_differ_since_release_0_4(path, summary->file, options_.content.format)) {
-    return std::nullopt;
-  }
-  return is_file_intact(path, summary->file) ? summary : std::nullopt;
+  const bool is_reusable = is_file_intact(path, summary->file) &&
+                           (is_staged || !is_from_release_0_4_ ||
+                            !may_differ_since_release_0_4(path, summary->file, options_.content.format));
+  return is_reusable ? summary : std::nullopt;
+}
+
+fs::path HostExport::make_staged_path() {
+  const std::scoped_lock lock(mutex_);
+  return staged_paths_.emplace_back(directory_.make_staged_path());
 }
 
 HostExport::TaskSummary HostExport::write_file(const TaskContext& context) {
-  const fs::path path = directory_.make_staged_path();
-  {
-    const std::scoped_lock lock(mutex_);
-    staged_paths_.push_back(path);
-  }
-  const ExportFile& planned = plan_.files[context.task_index];
   if (options_.early_export != nullptr) {
-    if (std::optional<ExportedFile> file = options_.early_export->take_file(planned.range, path))
+    const fs::path path = make_staged_path();
+    if (auto file = options_.early_export->take_file(plan_.files[context.task_index].range, path))
       return {std::move(*file), path};
   }
+  try {
+    return encode_file(context);
+  } catch (const ParquetHelperDeath& death) {
+    print_diagnostic(fmt::format("warning: {}; starting it again", death.what()));
+    return encode_file(context);
+  }
+}
+
+HostExport::TaskSummary HostExport::encode_file(const TaskContext& context) {
   std::unique_lock lock(mutex_);
   std::unique_ptr<FileExporter> exporter = std::move(exporters_[context.thread_index]);
   lock.unlock();
   if (!exporter) exporter = std::make_unique<FileExporter>(plan_.run, options_.content);
+  const fs::path path = make_staged_path();
   File file = File::create_new(path);
-  TaskSummary summary{exporter->write_file(output_.open(), planned, file, context.stop_token), path};
+  TaskSummary summary{exporter->write_file(output_.open(), plan_.files[context.task_index], file, context.stop_token),
+                      path};
   file.sync();
   lock.lock();
   exporters_[context.thread_index] = std::move(exporter);
@@ -203,19 +242,19 @@ HostExport::TaskSummary HostExport::write_file(const TaskContext& context) {
 
 void HostExport::adopt_results(std::span<const TaskResult> results) {
   for (std::size_t index = 0; index < results.size(); ++index) {
-    TaskSummary summary = decode_summary(results[index]);
+    TaskSummary summary = decode_task_summary(results[index]);
     if (summary.file.process_token != get_process_token()) continue;
-    if (summary.is_unreadable) {
-      unreadable_indices_.insert(index);
-    } else {
+    if (summary.outcome == Outcome::kHasFile) {
       intact_files_[index] = std::move(summary);
+    } else if (summary.attempt_number == options_.attempt_number) {
+      unreadable_indices_.insert(index);
     }
   }
 }
 
 void HostExport::remove_staged_files() {
   std::error_code error;
-  for (const fs::path& path : staged_paths_) fs::remove(path, error);
+  for (const fs::path& path : staged_paths_) run_file_operation("remove", path, [&] { fs::remove(path, error); });
 }
 
 void HostExport::publish_files(std::span<const TaskResult> results) {
@@ -224,26 +263,27 @@ void HostExport::publish_files(std::span<const TaskResult> results) {
   RecordTotals totals;
   for (const ExportedFile& file : *files) totals += file.totals;
   if (!options_.content.is_local) check_totals(plan_.run, totals);
-  sharing_tokens_ = directory_.list_probe_tokens();
-  has_lost_directory_ = !sharing_tokens_.contains(get_process_token());
-  if (has_lost_directory_) return;
-  directory_.revoke_other_jobs();
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    const TaskSummary summary = decode_summary(results[index]);
-    if (summary.file.process_token != get_process_token() || summary.staged_path.empty()) continue;
-    // Any file that it replaces has had the same rows, or is damaged.
-    directory_.publish_file(summary.staged_path, get_file_name(index));
-  }
-  directory_.sync();
-  count_own_files(*files);
+  access_directory([&] {
+    sharing_tokens_ = directory_.list_probe_tokens();
+    has_lost_directory_ = !sharing_tokens_.contains(get_process_token());
+    if (has_lost_directory_) return;
+    directory_.revoke_other_jobs();
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      const TaskSummary summary = decode_task_summary(results[index]);
+      if (summary.file.process_token != get_process_token() || summary.staged_path.empty()) continue;
+      // Any file that it replaces has had the same rows, or is damaged.
+      directory_.publish_file(summary.staged_path, get_file_name(index));
+    }
+    directory_.sync();
+    count_own_files(*files);
+  });
 }
 
 void HostExport::count_own_files(std::span<const ExportedFile> files) {
   present_file_count_ = 0;
   for (std::size_t index = 0; index < files.size(); ++index) {
-    std::error_code error;
     if (files[index].process_token == get_process_token() &&
-        fs::file_size(directory_.get_path(get_file_name(index)), error) == files[index].byte_count) {
+        directory_.find_file_size(get_file_name(index)) == files[index].byte_count) {
       ++present_file_count_;
     }
   }
@@ -254,26 +294,32 @@ void HostExport::count_own_files(std::span<const ExportedFile> files) {
 void HostExport::commit_marker(const std::string& marker, std::span<const ExportedFile> files) {
   std::map<std::string, const ExportedFile*> listed_files;
   for (std::size_t index = 0; index < files.size(); ++index) listed_files[get_file_name(index)] = &files[index];
-  const bool keeps_copies = !sharing_tokens_.contains(get_process_token()) || directory_.may_have_gathered_files();
-  directory_.commit_marker(marker, [&](const std::string& name) {
-    const auto listed = listed_files.find(name);
-    return listed == listed_files.end() ||
-           (!sharing_tokens_.contains(listed->second->process_token) &&
-            !(keeps_copies && is_file_intact(directory_.get_path(name), *listed->second)));
-  });
   const auto is_missing = [&](const auto& entry) {
-    return !sharing_tokens_.contains(entry.second->process_token) && !fs::exists(directory_.get_path(entry.first));
+    return !sharing_tokens_.contains(entry.second->process_token) && !directory_.find_file_size(entry.first);
   };
-  if (!had_all_files_ || std::ranges::none_of(listed_files, is_missing)) return;
+  bool has_lost_copies = false;
+  access_directory([&] {
+    const bool keeps_copies = !sharing_tokens_.contains(get_process_token()) || directory_.may_have_gathered_files();
+    directory_.commit_marker(marker, [&](const std::string& name) {
+      const auto listed = listed_files.find(name);
+      return listed == listed_files.end() ||
+             (!sharing_tokens_.contains(listed->second->process_token) &&
+              !(keeps_copies && is_file_intact(directory_.get_path(name), *listed->second)));
+    });
+    has_lost_copies = had_all_files_ && std::ranges::any_of(listed_files, is_missing);
+  });
+  if (!has_lost_copies) return;
   print_diagnostic(fmt::format(
       "warning: {} had all files of the export, but other hosts have replaced some; gather the listed files again",
       options_.directory.string()));
 }
 
 void HostExport::audit_files(const std::string& marker, std::span<const ExportedFile> files) {
-  has_lost_directory_ = directory_.read_marker() != marker;
-  if (!has_lost_directory_) directory_.write_receipt(compute_commit_id(plan_, files));
-  count_own_files(files);
+  access_directory([&] {
+    has_lost_directory_ = directory_.read_marker() != marker;
+    if (!has_lost_directory_) directory_.write_receipt(compute_commit_id(plan_, files));
+    count_own_files(files);
+  });
 }
 
 }  // namespace rankscan::replay

@@ -1,6 +1,7 @@
 // What the process that runs a host's tasks does for an export. The other ranks call no method of these classes.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -11,7 +12,26 @@
 
 namespace rankscan::replay {
 
-// Of the results of HostExport::run_task. Returns nullopt if a file is missing.
+// Inside a loop, a recovery repeats export_records with the summaries of the finished tasks. They therefore have all
+// that the commit needs.
+struct ExportTaskSummary {
+  enum class Outcome : std::uint8_t { kHasFile, kUnreadableOutput, kLostFiles };
+
+  ExportedFile file{};
+  std::string staged_path{};  // Empty if an earlier job's file is intact.
+  Outcome outcome = Outcome::kHasFile;
+  // For kUnreadableOutput. Another host must try its copy, and a later attempt may have restored this one.
+  std::string read_error{};
+  std::uint64_t attempt_number = 0;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.file, self.staged_path, self.outcome, self.read_error, self.attempt_number);
+  }
+};
+
+// Of a result of HostExport::run_task.
+[[nodiscard]] ExportTaskSummary decode_task_summary(const TaskResult& result);
+// Returns nullopt if a task has no file.
 [[nodiscard]] std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResult> results);
 
 // This host's output, opened at its first use.
@@ -38,8 +58,7 @@ class HostExport {
       : options_(options), plan_(plan), output_(output), is_only_host_(is_only_host) {}
 
   TaskLocality get_locality(std::size_t index);
-  // A task whose copy of the output is unreadable fails the stage only in the round of its last copy.
-  std::vector<std::byte> run_task(const TaskContext& context, std::uint64_t round);
+  std::vector<std::byte> run_task(const TaskContext& context);
   // Prepares the next round.
   void adopt_results(std::span<const TaskResult> results);
   void remove_staged_files();
@@ -54,24 +73,19 @@ class HostExport {
   [[nodiscard]] std::uint64_t get_present_file_count() const { return present_file_count_; }
   [[nodiscard]] bool has_lost_directory() const { return has_lost_directory_; }
 
-  // Inside a loop, a recovery repeats export_records with the summaries of the finished tasks. They therefore have all
-  // that the commit needs.
-  struct TaskSummary {
-    ExportedFile file{};
-    std::string staged_path{};   // Empty if an earlier job's file is intact.
-    bool is_unreadable = false;  // There is no file, and another host must try its copy of the output.
-
-    static auto get_fields(auto& self) { return std::tie(self.file, self.staged_path, self.is_unreadable); }
-  };
-
  private:
   [[nodiscard]] std::string get_file_name(std::size_t index) const {
     return format_file_name(plan_, options_.content.format, index);
   }
+  using TaskSummary = ExportTaskSummary;
+
+  void access_directory(const std::function<void()>& access);
   void open_directory();
   std::span<const OutputRange> list_all_ranges();
   std::optional<TaskSummary> find_intact_file(std::size_t index);
   TaskSummary write_file(const TaskContext& context);
+  TaskSummary encode_file(const TaskContext& context);
+  std::filesystem::path make_staged_path();
   [[nodiscard]] std::vector<std::byte> encode_summary(TaskSummary summary) const;
   void count_own_files(std::span<const ExportedFile> files);
 
@@ -80,13 +94,13 @@ class HostExport {
   HostOutput& output_;
   bool is_only_host_;
   ExportDirectory directory_{options_.directory, plan_.export_id, plan_.job_id};
-  std::once_flag open_flag_;
+  bool is_open_ = false;
   std::once_flag warning_flag_;
   bool had_all_files_ = false;              // Of the earlier marker.
   bool is_from_release_0_4_ = false;        // Of the marker that has listed intact_files_.
   std::set<std::uint64_t> sharing_tokens_;  // Of the processes that write to this directory.
   std::uint64_t present_file_count_ = 0;
-  bool has_lost_directory_ = false;
+  std::atomic<bool> has_lost_directory_ = false;
 
   std::mutex mutex_;                                 // For the members below. The first two are by task.
   std::map<std::size_t, TaskSummary> intact_files_;  // Until their tasks have checked them.

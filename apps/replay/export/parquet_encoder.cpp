@@ -1,5 +1,3 @@
-#include <stdexcept>
-
 #include "base/field_codec.hpp"
 #include "replay/export/parquet_column.hpp"
 #include "replay/export/table_encoder.hpp"
@@ -53,7 +51,8 @@ class ParquetEncoder final : public TableEncoder {
   }
 
   void receive_bytes(std::span<std::byte> buffer) {
-    if (helper_.read_bytes(buffer) != buffer.size()) throw std::runtime_error("rankscan-parquet has ended early");
+    if (helper_.read_bytes(buffer) != buffer.size())
+      throw ParquetHelperDeath("rankscan-parquet has ended early", false);
   }
 
   Bytes call_helper(const ParquetRequest& request) {

@@ -11,7 +11,9 @@
 #include <filesystem>
 #include <stdexcept>
 
+#include "replay/csv/parquet_protocol.hpp"
 #include "system/file_io.hpp"
+#include "system/io_deadline.hpp"
 #include "system/system_error.hpp"
 
 namespace rankscan::replay {
@@ -45,19 +47,23 @@ int spawn_process(const std::string& path, const std::vector<std::string>& argum
 }  // namespace
 
 ParquetHelper::ParquetHelper(const std::vector<std::string>& arguments)
-    : error_file_(check_system_call(::memfd_create("rankscan-parquet-errors", MFD_CLOEXEC), "create a memory file")) {
+    : path_(std::filesystem::read_symlink("/proc/self/exe").replace_filename("rankscan-parquet")),
+      error_file_(check_system_call(::memfd_create("rankscan-parquet-errors", MFD_CLOEXEC), "create a memory file")) {
   std::array<int, 2> ends{};
   check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket pair");
   socket_ = FileDescriptor(ends[0]);
   const FileDescriptor child_end(ends[1]);
   const std::array descriptors{child_end.get(), child_end.get(), error_file_.get()};
-  const std::string path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("rankscan-parquet");
-  const int error_number = spawn_process(path, arguments, descriptors, process_);
-  if (error_number != 0) throw std::system_error(error_number, std::generic_category(), "cannot start " + path);
+  const WatchedOperation operation("start", path_);
+  const int error_number = spawn_process(path_, arguments, descriptors, process_);
+  if (error_number == 0) return;
+  throw HostError(error_number,
+                  fmt::format("cannot start {}: {}", path_, std::generic_category().message(error_number)));
 }
 
 ParquetHelper::~ParquetHelper() {
   if (process_ == 0) return;
+  const WatchedOperation operation("end", path_);
   ::kill(process_, SIGKILL);
   file_io::retry_on_interrupt([&] { return ::waitpid(process_, nullptr, 0); });
 }
@@ -72,18 +78,24 @@ void ParquetHelper::check_exit_status() {
   message.resize(
       std::max<file_io::Result>(file_io::read_at(error_file_.get(), 0, std::as_writable_bytes(std::span(message))), 0));
   message.erase(message.find_last_not_of('\n') + 1);
-  if (WIFSIGNALED(status)) message.insert(0, fmt::format("rankscan-parquet was ended by signal {} ", WTERMSIG(status)));
-  throw std::runtime_error(message.empty() ? "rankscan-parquet has failed without a message" : message);
+  if (WIFEXITED(status) && WEXITSTATUS(status) == parquet_input::kRefusalStatus && !message.empty())
+    throw std::runtime_error(message);
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  const std::string cause = signal != 0 ? fmt::format("was ended by signal {}", signal)
+                                        : fmt::format("has exited with status {}", WEXITSTATUS(status));
+  throw ParquetHelperDeath(fmt::format("rankscan-parquet {}{}{}", cause, message.empty() ? "" : ": ", message),
+                           signal == SIGSEGV || signal == SIGABRT || signal == SIGFPE);
 }
 
 void ParquetHelper::write_bytes(Bytes bytes) {
   while (!bytes.empty()) {
+    const WatchedOperation operation("write to", path_);
     const file_io::Result result =
         file_io::retry_on_interrupt([&] { return ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL); });
     if (result < 0) {
       ::shutdown(socket_.get(), SHUT_RDWR);
       check_exit_status();
-      throw std::system_error(static_cast<int>(-result), std::generic_category(), "cannot write to rankscan-parquet");
+      throw ParquetHelperDeath("rankscan-parquet has ended early", false);
     }
     bytes = bytes.subspan(result);
   }
@@ -92,11 +104,13 @@ void ParquetHelper::write_bytes(Bytes bytes) {
 std::size_t ParquetHelper::read_bytes(std::span<std::byte> buffer) {
   std::size_t byte_count = 0;
   while (byte_count < buffer.size()) {
+    const WatchedOperation operation("read from", path_);
     const file_io::Result result = file_io::read_next(socket_.get(), buffer.subspan(byte_count));
     if (result <= 0) {
       ::shutdown(socket_.get(), SHUT_RDWR);
       check_exit_status();
-      break;
+      if (result == 0) break;
+      throw ParquetHelperDeath("cannot read from rankscan-parquet", false);
     }
     byte_count += result;
   }
@@ -104,9 +118,16 @@ std::size_t ParquetHelper::read_bytes(std::span<std::byte> buffer) {
 }
 
 std::string check_parquet_helper() try {
-  std::string version(100, '\0');
-  version.resize(ParquetHelper({"version"}).read_bytes(std::as_writable_bytes(std::span(version))));
-  return version;
+  const auto read_version = [] {
+    std::string version(100, '\0');
+    version.resize(ParquetHelper({"version"}).read_bytes(std::as_writable_bytes(std::span(version))));
+    return version;
+  };
+  try {
+    return read_version();
+  } catch (const ParquetHelperDeath&) {
+    return read_version();
+  }
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(
       fmt::format("Parquet needs the program rankscan-parquet beside the rankscan command, which is built when Apache "

@@ -9,10 +9,24 @@
 
 #include "base/bytes.hpp"
 #include "system/file_descriptor.hpp"
+#include "system/host_error.hpp"
 
 namespace rankscan::replay {
 
-// Its standard input and output are one stream socket. Every failure is a std::runtime_error with the child's message.
+// The child has ended without a verdict on its work. Another may succeed, so callers repeat that work once.
+class ParquetHelperDeath : public HostError {
+ public:
+  ParquetHelperDeath(const std::string& message, bool is_crash) : HostError(ECHILD, message), is_crash_(is_crash) {}
+
+  // Whether its signal was one that malformed data can cause.
+  [[nodiscard]] bool is_crash() const noexcept { return is_crash_; }
+
+ private:
+  bool is_crash_;
+};
+
+// Its standard input and output are one stream socket, and each wait for it is a WatchedOperation. If the child refuses
+// its work, that is a std::runtime_error with its message. Any other failure is a HostError.
 // The child ignores the signals of a terminal, and ends when the socket is closed.
 class ParquetHelper {
  public:
@@ -29,6 +43,7 @@ class ParquetHelper {
  private:
   void check_exit_status();
 
+  std::string path_;
   FileDescriptor socket_;
   FileDescriptor error_file_;
   pid_t process_ = 0;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "system/file.hpp"
+#include "system/io_deadline.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -112,6 +113,7 @@ std::string format_hash_field(std::uint64_t text_hash) { return fmt::format(".{:
 bool is_missing_file_error(const std::error_code& error) { return error.value() == ENOENT || error.value() == ESTALE; }
 
 bool try_rename(const fs::path& source, const fs::path& destination) {
+  const WatchedOperation operation("rename", source);
   std::error_code error;
   fs::rename(source, destination, error);
   if (error && !is_missing_file_error(error)) throw fs::filesystem_error("cannot rename", source, destination, error);

@@ -23,6 +23,7 @@ std::optional<std::uint64_t> read_closing_hash(const std::filesystem::path& path
       std::string text(file.get_size(), '\0');
       text.resize(file.read_at(0, std::as_writable_bytes(std::span(text))));
       file.sync();
+      sync_parent_directory(resolve_symbolic_links(path));  // Its writer may have failed to do that.
       return hash_closing_text(text);
     } catch (const std::system_error& error) {
       if (error.code().value() == ENOENT) return std::nullopt;

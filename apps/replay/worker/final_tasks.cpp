@@ -12,6 +12,7 @@
 #include "replay/worker/closing_file.hpp"
 #include "system/clock.hpp"
 #include "system/detached_task.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -20,6 +21,8 @@ namespace {
 constexpr Nanoseconds kRequestDelayNs = 1'000'000'000;
 // Each late host of an earlier job can defeat one attempt.
 constexpr int kMaxClosingAttemptCount = 100;
+// As for any file operation, a warning is due after this part of --io-timeout.
+constexpr int kWarningDivisor = 6;
 
 }  // namespace
 
@@ -53,62 +56,104 @@ void FinalTasks::run_task(std::function<void()> task) {
   wait_for_all_hosts(result);
 }
 
-// Collective. `phase` owns its data, because it outlives a recovery. Returns whether all writers' books are confirmed.
-bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed) {
-  if (is_writer) {
+// A phase's thread uses `write` and `is_confirmed`, and the rank's thread the rest.
+struct FinalTasks::ClosingTask {
+  bool is_writer = false;
+  std::optional<ClosingWrite> write{};
+  bool is_confirmed = false;
+  std::exception_ptr error{};
+};
+
+// Collective. `phase` owns its data, because it outlives a recovery and a timeout. It starts after any earlier phase.
+FinalTasks::ClosingState FinalTasks::run_closing_phase(ClosingTask& task, std::function<void()> phase) {
+  if (task.is_writer && !task.error) {
     closing_write_ = start_detached_task([previous = closing_write_, phase = std::move(phase)] {
-      if (previous.valid()) previous.get();
+      if (previous.valid()) previous.wait();
       phase();
     });
   }
-  return wait_for_all_hosts(closing_write_, add_duration(get_monotonic_time(), config_.io_timeout_ns), is_confirmed);
+  const Nanoseconds start_time = get_monotonic_time();
+  bool has_warned = false;
+  const auto poll_state = [&](std::chrono::nanoseconds interval) -> std::optional<ClosingState> {
+    if (!task.is_writer) return ClosingState::kNoWriter;
+    if (task.error) return ClosingState::kFailed;
+    try {
+      if (wait_for_task(closing_write_, interval))
+        return task.is_confirmed ? ClosingState::kConfirmed : ClosingState::kPending;
+      const Nanoseconds elapsed_ns = get_monotonic_time() - start_time;
+      if (elapsed_ns >= config_.io_timeout_ns) throw_closing_timeout(config_);
+      if (elapsed_ns >= config_.io_timeout_ns / kWarningDivisor && !std::exchange(has_warned, true))
+        print_diagnostic(fmt::format("warning: still waiting to write --closing {}", config_.closing_path));
+      return std::nullopt;
+    } catch (const std::runtime_error&) {
+      task.error = std::current_exception();
+      return ClosingState::kFailed;
+    }
+  };
+  return poll_all_hosts(poll_state);
 }
 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
 void FinalTasks::write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts) {
   const bool is_writer = text != nullptr && !config_.closing_path.empty();
-  const auto write = std::make_shared<std::optional<ClosingWrite>>();
-  const auto is_confirmed = std::make_shared<bool>(!is_writer);
-  const auto stage_file = [write, config = config_] { write->emplace(config); };
-  const auto publish_books = [write, text = is_writer ? *text : "", path = monitor_path_] {
+  const auto task = std::make_shared<ClosingTask>(ClosingTask{is_writer});
+  const auto stage_file = [task, config = config_] {
+    task->is_confirmed = false;
+    task->write.emplace(config);
+  };
+  const auto publish_books = [task, text = is_writer ? *text : "", path = monitor_path_] {
     ReplayMonitor monitor(path);
-    const bool is_regular_file = write->value().is_regular_file();
+    const bool is_regular_file = task->write.value().is_regular_file();
     // A pipe must get the books once.
-    if (is_regular_file || !monitor.get_progress().has_closing_file) write->value().publish_books(text);
+    if (is_regular_file || !monitor.get_progress().has_closing_file) task->write.value().publish_books(text);
     if (!is_regular_file) monitor.on_closing_file_written();
   };
-  const auto confirm_books = [write, is_confirmed, path = monitor_path_, job_id = communicator_.get_job_id()] {
-    *is_confirmed = write->value().confirm_books(job_id);
-    if (*is_confirmed) ReplayMonitor(path).on_closing_file_written();
+  const auto confirm_books = [task, path = monitor_path_, job_id = communicator_.get_job_id()] {
+    if (!task->write.value().confirm_books(job_id)) return;
+    task->is_confirmed = true;
+    ReplayMonitor(path).on_closing_file_written();
   };
   inform_idle_hosts();
   for (int attempt = 0; attempt < kMaxClosingAttemptCount; ++attempt) {
     // The collective call that ends the first phase proves that the job was still running after each file was staged.
-    if (run_closing_phase(is_writer, stage_file, *is_confirmed)) return;  // No host has --closing.
-    run_closing_phase(is_writer, publish_books, *is_confirmed);
+    if (run_closing_phase(*task, stage_file) == ClosingState::kNoWriter) return;
+    run_closing_phase(*task, publish_books);
     inform_idle_hosts();
-    if (run_closing_phase(is_writer, confirm_books, *is_confirmed)) return;
+    const ClosingState state = run_closing_phase(*task, confirm_books);
+    if (state == ClosingState::kPending) continue;
+    try {
+      if (task->error) std::rethrow_exception(task->error);
+    } catch (const std::runtime_error& error) {
+      if (state == ClosingState::kFailed) throw;
+      print_diagnostic(fmt::format("warning: {}; writing --closing again after the job's end", error.what()));
+    }
+    // If no host has the books, this fails with the error of a writer.
+    if (state == ClosingState::kFailed) communicator_.barrier().throw_if_failed();
+    return;
   }
   throw std::runtime_error(fmt::format("other writers have interfered with {} attempts to write the file of --closing",
                                        kMaxClosingAttemptCount));
 }
 
-// A rank with a task waits for it briefly before each call, so a short task costs one call of all ranks. Returns
-// whether `task_result` is true on all ranks. It is read only after the task has ended.
-bool FinalTasks::wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline,
-                                    const bool& task_result) {
+void FinalTasks::wait_for_all_hosts(const std::shared_future<void>& task) {
+  poll_all_hosts([&](std::chrono::nanoseconds interval) {
+    return !task.valid() || wait_for_task(task, interval) ? std::optional(ClosingState::kNoWriter) : std::nullopt;
+  });
+}
+
+// `poll_state` waits for this rank's task for up to its argument, so a short task costs one call of all ranks. It
+// returns nullopt while the task runs. The result is the greatest state of any rank.
+FinalTasks::ClosingState FinalTasks::poll_all_hosts(const StatePoll& poll_state) {
   const Nanoseconds request_time = get_monotonic_time() + kRequestDelayNs;
   const std::chrono::nanoseconds interval = std::min(kMaxPollInterval, communicator_.get_timeout() / 8);
   while (true) {
-    const bool is_complete = !task.valid() || wait_for_task(task, interval);
-    if (!is_complete && get_monotonic_time() >= closing_deadline) throw_closing_timeout(config_);
+    const std::optional<ClosingState> state = poll_state(interval);
     const JobRequest request = is_stop_requested_() ? JobRequest::kStop : communicator_.poll_job_request();
     std::array<std::uint64_t, 3> values{
-        is_complete ? 0U : 1U,
-        static_cast<std::uint64_t>(get_monotonic_time() < request_time ? JobRequest::kNone : request),
-        is_complete && task_result ? 0U : 1U};
+        state ? 0U : 1U, static_cast<std::uint64_t>(get_monotonic_time() < request_time ? JobRequest::kNone : request),
+        static_cast<std::uint64_t>(state.value_or(ClosingState::kNoWriter))};
     communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
-    if (values[0] == 0) return values[2] == 0;
+    if (values[0] == 0) return static_cast<ClosingState>(values[2]);
     if (static_cast<JobRequest>(values[1]) == JobRequest::kStop) {
       throw Error(StatusCode::kInterrupted, "the job was stopped after its last step");
     }

@@ -1,5 +1,5 @@
 // What the ranks do after the last step. They do it before they declare the job complete, so a failure of any task is
-// the outcome of the job on all hosts.
+// the outcome of the job on all hosts. Only a closing file that another host has written is left to the launcher.
 #pragma once
 
 #include <functional>
@@ -27,15 +27,21 @@ class FinalTasks {
   // `check` runs once on a reporting rank, and owns its data.
   void check_output(bool is_reporter, std::function<void()> check);
   // `text` is null except on a reporting rank. `inform_idle_hosts` is collective. It precedes the write, and is
-  // repeated afterwards for the hosts that have joined meanwhile.
+  // repeated afterwards for the hosts that have joined meanwhile. If some hosts write their files, the others only
+  // warn.
   void write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts);
   // `task` owns its data, and is empty except on a reporting rank.
   void run_task(std::function<void()> task);
 
  private:
-  bool run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed);
-  bool wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline = kNever,
-                          const bool& task_result = true);
+  // Of a rank's closing file, once its task has ended. The greatest of all ranks counts.
+  enum class ClosingState : std::uint8_t { kNoWriter, kFailed, kConfirmed, kPending };
+  using StatePoll = std::function<std::optional<ClosingState>(std::chrono::nanoseconds)>;
+  struct ClosingTask;
+
+  ClosingState run_closing_phase(ClosingTask& task, std::function<void()> phase);
+  void wait_for_all_hosts(const std::shared_future<void>& task);
+  ClosingState poll_all_hosts(const StatePoll& poll_state);
 
   Communicator& communicator_;
   const ReplayConfig& config_;

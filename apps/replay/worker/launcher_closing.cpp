@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "replay/input/binary/compression.hpp"
@@ -47,6 +48,12 @@ bool can_fit_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
   return compress_bytes(std::as_bytes(std::span(text))).size() <= kMaxSummaryBaseBooksBytes;
 }
 
+std::optional<std::uint64_t> hash_currencies(std::span<const BookRow> books) {
+  std::string text;
+  for (const BookRow& book : books) text += book.currency + '\n';
+  return text.size() == books.size() ? std::nullopt : std::optional(hash_closing_text(text));
+}
+
 [[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
   throw InputError(
       fmt::format("this host had no ranks at its end and lacks the events to recompute the "
@@ -79,6 +86,8 @@ std::string recompute_books(const ReplayConfig& config, const ResultSummary& agr
 ClosingBooks::ClosingBooks(std::vector<BookRow> books)
     : text(format_books_file(books)),
       compressed_text(compress_bytes(std::as_bytes(std::span(text)))),
+      currency_hash(hash_currencies(books)),
+      has_unknown_trade(std::ranges::count(books, kUnknownTradeHash, &BookRow::last_trade_hash) != 0),
       fits_summary(can_fit_summary(std::move(books), compressed_text.size())) {}
 
 ResultSummary summarize_result(const Snapshot& result, const ClosingBooks& books, bool is_verified,

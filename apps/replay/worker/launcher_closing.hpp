@@ -15,11 +15,18 @@ namespace rankscan::replay {
 
 // The text of a closing file, and how it reaches a host that ends without ranks.
 struct ClosingBooks {
+  ClosingBooks() = default;
   explicit ClosingBooks(std::vector<BookRow> books);
 
   std::string text;
   std::vector<std::byte> compressed_text;
+  std::optional<std::uint64_t> currency_hash;  // Unless no book has a currency.
+  bool has_unknown_trade = false;
   bool fits_summary = false;  // Otherwise it needs an IdleHostNotice.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.text, self.compressed_text, self.currency_hash, self.has_unknown_trade, self.fits_summary);
+  }
 };
 
 [[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const ClosingBooks& books, bool is_verified,

@@ -99,4 +99,11 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
                                        format_duration(io_timeout_ns_)));
 }
 
+void LauncherExport::retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const try {
+  agreed.compressed_text.clear();
+  complete_marker(agreed, progress);
+} catch (const std::runtime_error& error) {
+  print_diagnostic(fmt::format("warning: {}", error.what()));
+}
+
 }  // namespace rankscan::replay

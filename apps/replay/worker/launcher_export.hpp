@@ -24,6 +24,8 @@ class LauncherExport {
   // in an earlier attempt or job, except beside gathered files. Throws if it has another run's export, or a marker that
   // a later job may have written, or if it blocks for --io-timeout.
   void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
+  // For a host that fails for another reason. It writes no marker, and its errors are only warnings.
+  void retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const;
 
  private:
   std::filesystem::path directory_;

@@ -19,6 +19,7 @@
 #include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/replay_rules.hpp"
+#include "replay/worker/closing_agreement.hpp"
 #include "replay/worker/final_tasks.hpp"
 #include "replay/worker/input_stages.hpp"
 #include "replay/worker/job_plan.hpp"
@@ -289,6 +290,7 @@ class ReplayWorker {
       object.update(describe_result(summary, result));
       monitor_.write_result(dump_json(object));
     });
+    if (has_other_launchers()) agree_on_closing_books(communicator_, books);
     if (has_ambiguous_identity(source)) {
       input_handler_.run_guarded(summary.step_count, [&] {
         final_tasks_.check_output(is_reporter_, std::bind_front(options_.check_finished_output, config_));
@@ -321,7 +323,11 @@ class ReplayWorker {
     if (!has_other_launchers()) return;
     if (!books) return final_tasks_.run_task({});
     IdleHostNotice notice = make_notice();
-    if (!books->fits_summary) notice.compressed_books = books->compressed_text;
+    if (!books->fits_summary) {
+      notice.compressed_books = books->compressed_text;
+      // This host's launcher needs them if the ranks cannot write the file.
+      NoticeChannel(options_.notice_path).write_received_books(books->compressed_text);
+    }
     if (notice.file_versions.empty() && notice.compressed_books.empty()) return final_tasks_.run_task({});
     const auto channel = std::make_shared<NoticeChannel>(options_.notice_path);
     final_tasks_.run_task([channel, id = channel->publish_notice(notice)] { channel->wait_for_verdict(id); });
@@ -368,6 +374,7 @@ class ReplayWorker {
                            .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
                            .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
                            .attempt_number = communicator_.get_recovery_count(),
+                           .can_restore_output = true,
                            .before_marker = std::move(write_closing_file),
                            .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); },
                            .early_export = early_export_ ? &*early_export_ : nullptr});

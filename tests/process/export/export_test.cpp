@@ -1,7 +1,6 @@
 // Exports on several hosts, under faults, and of stored runs of earlier versions. tests/parquet checks the values.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -234,18 +233,28 @@ TEST_F(GatheredExport, ItOutlastsTheRepairOfThePlanningHost) {
   EXPECT_EQ(count_files_that_a_resume_removes(), 0);
 }
 
-using KnownIssueGatheredExport = GatheredExport;
-
 // Release 0.4.0 has recorded no plan, and only the lost directory of host 0 would give the same one again.
-TEST_F(KnownIssueGatheredExport, ItOutlastsTheRepairWithoutARecordOfItsPlan) {
-  gather_export();
-  for (const int host : {1, 2}) {
-    for (const fs::path& path : fs::directory_iterator(get_export_path(host) / ".rankscan-export")) {
-      if (path.filename().native().starts_with("plan-")) fs::resize_file(path, 0);
+class GatheredExportWithoutPlan : public GatheredExport {
+ protected:
+  void SetUp() override {
+    GatheredExport::SetUp();
+    gather_export();
+    for (const int host : {1, 2}) {
+      for (const fs::path& path : fs::directory_iterator(get_export_path(host) / ".rankscan-export")) {
+        if (path.filename().native().starts_with("plan-")) fs::resize_file(path, 0);
+      }
     }
   }
-  const std::size_t removed_count = count_files_that_a_resume_removes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(removed_count, 0), "removed_count");
+};
+
+TEST_F(GatheredExportWithoutPlan, ItOutlastsTheRepairOfThePlanningHost) {
+  EXPECT_EQ(count_files_that_a_resume_removes(), 0);
+}
+
+TEST_F(GatheredExportWithoutPlan, ItIsWrittenAgainIfNoCopyOfAFileIsIntact) {
+  for (const fs::path& path : gathered_paths) corrupt_file(path, 10);
+  start_job();
+  expect_all_rows();
 }
 
 // One rank repeats the export of three hosts from all their output, and host 2 is its spare.

@@ -146,12 +146,25 @@ TEST_F(ReplayOutcome, ASpareThatCannotWriteItsClosingFileFailsAlone) {
   expect_exit_status({kSpare}, 1);
 }
 
-TEST_F(ReplayOutcome, AClosingFileThatOneHostCannotWriteFailsAllHosts) {
+TEST_F(ReplayOutcome, AClosingFileThatOneHostCannotWriteFailsOnlyThatHost) {
   std::filesystem::create_symlink("/dev/full", get_closing_path(1));
+  for (int host = 0; host < kHostCount; ++host) start_host(host);
+  const ProcessResult result = get_launcher(1).wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(result.standard_output, "");
+  EXPECT_THAT(result.standard_error, testing::ContainsRegex("the job is complete, but .*No space left on device"));
+  expect_exit_status({0, 2}, 0);
+  const std::string expected_books = compute_expected_books();
+  for (const int host : {0, 2}) EXPECT_EQ(read_file(get_closing_path(host)), expected_books) << host;
+}
+
+TEST_F(ReplayOutcome, AClosingFileThatNoHostCanWriteFailsAllHosts) {
+  for (int host = 0; host < kHostCount; ++host) std::filesystem::create_symlink("/dev/full", get_closing_path(host));
   for (int host = 0; host < kHostCount; ++host) start_host(host);
   const ProcessResult result = get_launcher(0).wait();
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("No space left on device"));
+  EXPECT_THAT(result.standard_error, testing::Not(HasSubstr("the job is complete")));
   expect_exit_status({1, 2}, 1);
 }
 
@@ -205,8 +218,19 @@ TEST_F(ReplayOutcome, ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob)
   EXPECT_EQ(read_file(path), expected_books);
 }
 
-TEST_F(ReplayOutcome, ABlockedClosingFileFailsAllHostsAtTheIoTimeout) {
+TEST_F(ReplayOutcome, ABlockedClosingFileFailsOnlyItsHostAtTheIoTimeout) {
   start_blocked_job("--io-timeout 5s");
+  expect_exit_status({1, 2}, 0);
+  const std::string expected_books = compute_expected_books();
+  for (const int host : {1, 2}) EXPECT_EQ(read_file(get_closing_path(host)), expected_books) << host;
+  ASSERT_TRUE(wait_for_log(0, "has blocked for 5s (--io-timeout)"));
+  expect_exit_status({0}, 1);
+}
+
+TEST_F(ReplayOutcome, ABlockedClosingFileOfEveryHostFailsAllHostsAtTheIoTimeout) {
+  for (int host = 0; host < kHostCount; ++host)
+    ASSERT_EQ(::mkfifo(get_closing_path(host).c_str(), S_IRUSR | S_IWUSR), 0);
+  for (int host = 0; host < kHostCount; ++host) start_host(host, "--io-timeout 5s");
   ASSERT_TRUE(wait_for_log(2, "has blocked for 5s (--io-timeout)"));
   expect_exit_status({0, 1, 2}, 1);
 }

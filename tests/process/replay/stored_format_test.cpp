@@ -1,9 +1,9 @@
 // Files that each release wrote still open, and its unfinished runs resume. stored/README.md describes them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <regex>
+#include <sstream>
 
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
@@ -262,17 +262,25 @@ std::array<ProcessResult, 2> resume_local_run(const TemporaryDirectory& director
 }
 
 // The records of release 0.3 have no offsets, and with one copy no host can count them all.
-TEST(KnownIssueStoredFormats, AResumedRunOnLocalDisksIsExported) {
+TEST(StoredFormats, AResumedRunOnLocalDisksIsExported) {
   const TemporaryDirectory directory;
-  std::filesystem::copy(get_stored_path("0.3.0/local-run"), directory.get_path(),
-                        std::filesystem::copy_options::recursive);
+  const std::filesystem::path& path = directory.get_path();
+  std::filesystem::copy(get_stored_path("0.3.0/local-run"), path, std::filesystem::copy_options::recursive);
   const std::string options = "--output-copies 1 --takeover-after never --export-format csv --export ";
-  const ProcessResult result = resume_local_run(directory, options + (directory.get_path() / "export").string())[0];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "resume without --export");
-  const ProcessResult exported =
-      run_rankscan("records --export-format csv --export",
-                   {directory.get_path() / "export", directory.get_path() / "0", directory.get_path() / "1"});
-  EXPECT_EQ(exported.exit_status, 0) << exported;
+  for (const ProcessResult& result : resume_local_run(directory, options + (path / "export").string()))
+    ASSERT_EQ(result.exit_status, 0) << result;
+  ASSERT_NE(run_rankscan("records --check", {path / "0"}).exit_status, 0);
+  std::map<std::uint64_t, std::string> rows;  // By offset.
+  std::string text;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(path / "export")) {
+    if (file.extension() != ".csv") continue;
+    std::istringstream stream(read_file(file));
+    std::getline(stream, text);
+    for (std::string line; std::getline(stream, line);)
+      EXPECT_TRUE(rows.emplace(std::stoull(line), line).second) << line;
+  }
+  for (const auto& [offset, line] : rows) text += '\n' + line;
+  EXPECT_EQ(text + '\n', run_rankscan("records --columns all", {path / "0", path / "1"}).standard_output);
 }
 
 TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {

@@ -1,0 +1,15 @@
+// Hosts can have equal events from conversions that state different details, such as those of two releases.
+#pragma once
+
+#include <optional>
+
+#include "rankscan/communicator.hpp"
+#include "replay/worker/launcher_closing.hpp"
+
+namespace rankscan::replay {
+
+// Collective. `books` is set on the reporting ranks, which all get those with the most details. Throws InputError on
+// all ranks if the hosts state different currencies.
+void agree_on_closing_books(Communicator& communicator, std::optional<ClosingBooks>& books);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,30 @@
+# One host's fault after the last step failed the night
+
+**Found by** model testers of the night (N2, N3, N6, N11) and of trade files (I19, I20, I21), and by a model reviewer (the removals).
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A full disk at the export's start or publication failed all hosts | Only a task's exception evicted its host | The stages treat any error of a host alike. The export no longer hides such errors in streams and `error_code` calls | `ExportHostFault.AFullDisk*`, `AFailedDiskInTheAudit` |
+| So it did under `records --export` | Each rank checked the directory before it connected | The stage checks it | `ExportHostFault.AFailedDiskUnderTheRecordsCommand` |
+| A blocked export directory or Parquet process hung all hosts | Nothing watched them | Each access and each wait for the child is a watched operation | `ExportHostFault.ABlockedWrite`, `ParquetProcessFault.ABlockedWriterCostsOnlyItsHost` |
+| With that deadline, all hosts failed instead | A failed disk counted only in a recovery. A stage inside `on_finish` joins its blocked threads before its rank can begin one | A failed disk asks for a coordinator, as a slow host does | The same two |
+| A killed Parquet process failed the job | Its death counted as an error of the input | It is started again once. A reader skips the frames that it has delivered, and a writer repeats its file | `ParquetProcessFault.AKilled*` |
+| Its read error did too, as "may be truncated or corrupt" | Arrow reports both by one exception | The child sends the `errno` of Arrow's status | `ParquetProcessFault.AReadErrorCostsOnlyItsHost` |
+| One host's closing file failed all hosts, in every resume | Any writer's exception ended the loop | See below | `ReplayOutcome.AClosingFile*`, `ABlockedClosingFile*`, `ExportHostFault.TheLauncherWritesAClosingFileThatTheRanksCouldNot` |
+| Removing the only copy of a part during the export failed the job | The task's error ended the loop before it checked its output again | After the last copy, all ranks request a recovery, at most three times | `RemovalInTheExport.TheOnlyCopyOfAPartIsRecomputed` |
+| So did removing the export directory | Only the publication and the audit expected that | A task reports it, and all hosts repeat the export | `RemovalInTheExport.TheExportDirectoryIsCreatedAgain` |
+
+A reader that dies twice of SIGSEGV, SIGABRT or SIGFPE counts as an error of the file. As an error of the host, one malformed file would evict each host that has it.
+
+A task does not create a missing directory itself, although that would save the other hosts' work. A paused process would then recreate a directory that a script has moved after the job's end.
+
+## The closing file
+
+| Option | Verdict |
+|---|---|
+| Evict the host, as for any other error | No other host can do its work. The eviction would rewrite its share of the export and its copies for nothing, fails a job of two hosts, and evicts all hosts in turn if a shared path is full |
+| Continue without its file, and let its launcher try again | Chosen. The launcher already does that for a host without ranks, and exits with 1 if it fails. The ranks pass it the books |
+
+The job still fails if no host can write the file, because the export's marker would otherwise show a night without books.
+
+**Cost.** The marker of a host that exits with 1 can now lack that host's closing file. A blocked path delays the other hosts by `--io-timeout`, and its own host twice.

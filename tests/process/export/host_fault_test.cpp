@@ -1,0 +1,166 @@
+// A fault of one host's disk or Parquet process, after the last step, costs only that host.
+#include <gmock/gmock.h>
+
+#include "replay/host_directories.hpp"
+
+namespace rankscan::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+const std::vector<int> kHosts{0, 1, 2};
+const std::string kReplay = "replay -n 3 --steps 10 --output output --trades trades.csv";
+const std::string kParquetNight = kReplay + " --closing closing.csv --export export";
+const std::string kNight = kParquetNight + " --export-format csv";
+const std::string kNoSpace = std::to_string(ENOSPC);
+constexpr int kRowCount = 6000;
+
+class ExportHostFault : public HostDirectories {
+ protected:
+  void SetUp() override {
+    if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+    write_file(kHosts, "trades.csv", make_trades(0, kRowCount));
+  }
+
+  // Returns the hosts that have exited with 0.
+  std::vector<int> wait_for_hosts() {
+    std::vector<int> hosts;
+    for (const int host : kHosts) {
+      const ProcessResult result = wait_for_host(host);
+      EXPECT_THAT(result.exit_status, testing::AnyOf(0, 1));
+      if (result.exit_status == 0) hosts.push_back(host);
+    }
+    EXPECT_TRUE(exists(get_marker_path()));
+    return hosts;
+  }
+
+  // Together the hosts have each listed file once, and no other.
+  void expect_whole_export(const std::vector<int>& hosts) const {
+    std::set<std::string> markers;
+    std::multiset<std::pair<std::string, std::uint64_t>> files;
+    for (const int host : hosts) {
+      for (const fs::path& path : fs::directory_iterator(get_path(host, "export"))) {
+        if (path.filename() == "_export.json") markers.insert(read_file(path));
+        if (path.filename().native().starts_with("part-")) files.emplace(path.filename(), file_size(path));
+      }
+    }
+    ASSERT_EQ(markers.size(), 1);
+    const nlohmann::json marker = nlohmann::json::parse(*markers.begin());
+    EXPECT_EQ(marker["row_count"], kRowCount);
+    decltype(files) listed_files;
+    for (const nlohmann::json& file : marker["files"]) listed_files.emplace(file["name"], file["byte_count"]);
+    EXPECT_EQ(files, listed_files);
+  }
+
+  void expect_night_on_other_hosts(const std::string& words) {
+    start_job(kHosts, words);
+    const std::vector<int> hosts = wait_for_hosts();
+    ASSERT_GE(hosts.size(), 2);
+    expect_whole_export(hosts);
+    ASSERT_EQ(run_on_machine("replay -n 1 --trades ../0/trades.csv --closing closing.csv", 3).exit_status, 0);
+    for (const int host : hosts)
+      EXPECT_EQ(read_file(get_path(host, "closing.csv")), read_file(get_path(3, "closing.csv"))) << host;
+  }
+};
+
+TEST_F(ExportHostFault, AFullDiskAtTheStart) {
+  set_fault({1}, {kNoSpace, "write", "/export/"});
+  expect_night_on_other_hosts(kNight);
+}
+
+TEST_F(ExportHostFault, AFullDiskAtThePublication) {
+  set_fault(kHosts, {kNoSpace, "open", "export/published-"});
+  expect_night_on_other_hosts(kNight);
+}
+
+TEST_F(ExportHostFault, AFailedDiskInTheAudit) {
+  set_fault({0}, {std::to_string(EIO), "mkdir", "export/commit-"});
+  expect_night_on_other_hosts(kNight);
+}
+
+TEST_F(ExportHostFault, ABlockedWrite) {
+  set_fault({1}, {"block", "write", "/export/", "replay-worker"});
+  expect_night_on_other_hosts(kNight + " --io-timeout 3s");
+  EXPECT_THAT(logs_, testing::ContainsRegex("waited .* to write .*export/"));
+}
+
+// Only the ranks get the error.
+TEST_F(ExportHostFault, TheLauncherWritesAClosingFileThatTheRanksCouldNot) {
+  set_fault({1}, {kNoSpace, "open", ".rankscan-", "replay-worker"});
+  std::string trades = "symbol,side,quantity,price\n";
+  // These books are too long for the job's outcome.
+  for (std::uint64_t index = 0; index < kRowCount; ++index)
+    trades += fmt::format("S{:x},buy,{},1\n", (index + 1) * 0x9e3779b97f4a7c15, index + 1);
+  write_file(kHosts, "trades.csv", trades);
+  start_job(kHosts, kReplay + " --closing closing.csv");
+  EXPECT_EQ(wait_for_hosts(), kHosts);
+  EXPECT_EQ(read_file(get_path(1, "closing.csv")), read_file(get_path(0, "closing.csv")));
+  EXPECT_THAT(logs_, testing::Not(HasSubstr("recomputing the books")));
+}
+
+TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
+  ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
+  set_fault({0}, {std::to_string(EIO), "mkdir", "export", "records"});
+  ++job_count_;
+  for (const int host : kHosts) {
+    start_command(host, fmt::format("run -n 3{} -- {} records output --export export --export-format csv",
+                                    make_job_options(kHosts.size(), host), make_rankscan_command("").front()));
+  }
+  EXPECT_THAT(wait_for_hosts(), testing::IsSupersetOf({1, 2}));
+  expect_whole_export({1, 2});
+}
+
+class ParquetProcessFault : public ExportHostFault {
+ protected:
+  void SetUp() override {
+    if (!exists(fs::path(get_program_path("rankscan-parquet")))) GTEST_SKIP() << "not applicable: no Arrow";
+    ExportHostFault::SetUp();
+  }
+
+  // Its reader sends several frames.
+  void write_parquet_file() {
+    ASSERT_EQ(run_on_machine("replay -n 1 --trades trades.csv --output source").exit_status, 0);
+    ASSERT_EQ(run_on_machine("records source --columns symbol,quantity,price --export parquet").exit_status, 0);
+    const auto marker = nlohmann::json::parse(read_file(get_path(0, "parquet/_export.json")));
+    write_file(kHosts, "trades.parquet", read_file(get_path(0, "parquet") / marker["files"][0]["name"]));
+    ASSERT_EQ(run_on_machine(std::string(kParquetReplay) + " --closing expected.csv").exit_status, 0);
+  }
+
+  static constexpr const char* kParquetReplay = "replay -n 3 --trades trades.parquet --signed-quantities";
+};
+
+TEST_F(ParquetProcessFault, ABlockedWriterCostsOnlyItsHost) {
+  set_fault(kHosts, {"block", "read", "socket:", "rankscan-parquet write"});
+  expect_night_on_other_hosts(kParquetNight + " --io-timeout 3s");
+  EXPECT_THAT(logs_, testing::ContainsRegex("waited .*rankscan-parquet"));
+}
+
+TEST_F(ParquetProcessFault, AKilledWriterIsStartedAgain) {
+  set_fault({0}, {"kill", "read", "socket:", "rankscan-parquet write"});
+  const ProcessResult result = run_on_machine(kParquetNight);
+  EXPECT_EQ(result.exit_status, 0);
+  EXPECT_THAT(result.standard_error, HasSubstr("rankscan-parquet was ended by signal 9; starting it again"));
+  expect_whole_export({0});
+}
+
+TEST_F(ParquetProcessFault, AKilledReaderIsStartedAgain) {
+  write_parquet_file();
+  set_fault({0}, {"kill", "pread", "trades.parquet", "rankscan-parquet read"});
+  const ProcessResult result = run_on_machine(std::string(kParquetReplay) + " --closing closing.csv");
+  EXPECT_THAT(result.standard_error, HasSubstr("rankscan-parquet was ended by signal 9; starting it again"));
+  EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(0, "expected.csv")));
+}
+
+TEST_F(ParquetProcessFault, AReadErrorCostsOnlyItsHost) {
+  write_parquet_file();
+  set_fault(kHosts, {std::to_string(EIO), "pread", "trades.parquet", "rankscan-parquet"});
+  start_job(kHosts, std::string(kParquetReplay) + " --output output --closing closing.csv");
+  const std::vector<int> hosts = wait_for_hosts();
+  EXPECT_GE(hosts.size(), 2);
+  for (const int host : hosts)
+    EXPECT_EQ(read_file(get_path(host, "closing.csv")), read_file(get_path(0, "expected.csv"))) << host;
+}
+
+}  // namespace
+}  // namespace rankscan::test
