@@ -1,8 +1,7 @@
 #include "input/keepalive_sender.hpp"
 
-#include <condition_variable>
-
 #include "input/host_thread.hpp"
+#include "system/clock.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -21,14 +20,6 @@ void send_keepalive(CopyClient& client, const HostLayout& layout, std::size_t ho
                       {kIdleTimeoutNs, stop_token});
 } catch (const std::exception&) {
   return;  // A transfer that needs the host connects again, and reports its own error.
-}
-
-// Returns false if a stop is requested.
-bool sleep_until(Clock::time_point time, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
-  return !stop_token.stop_requested();
 }
 
 }  // namespace

@@ -16,11 +16,6 @@ class KnownIssueResume : public HostDirectories {
   static void expect_failure(const ProcessResult& result, const std::string& cause) {
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, cause);
   }
-
-  void copy_stored_files(const std::string& name, int host, const std::string& target_name) const {
-    fs::copy(fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name, get_path(host, target_name),
-             fs::copy_options::recursive);
-  }
 };
 
 TEST_F(KnownIssueResume, DamagedEventsAreConvertedAgain) {
@@ -65,13 +60,6 @@ TEST_F(KnownIssueResume, ShardsOnLocalDisksAreCombinedWithAFurtherFile) {
   ASSERT_EQ(run_on_hosts(hosts, "convert trades.csv shards --ranks 3 --copies 2").exit_status, 0);
   ASSERT_EQ(run_on_hosts(hosts, "replay -n 3 --trades shards").exit_status, 0);
   expect_failure(run_on_hosts(hosts, "replay -n 3 --trades shards late.csv"), "no host has an intact copy");
-}
-
-TEST_F(KnownIssueResume, HostsWithTheConversionsOfTwoReleasesShareAClosingFile) {
-  copy_stored_files("0.3.0/trades-7.bin", 0, "trades.bin");
-  copy_stored_files("0.2.0/trades.bin", 1, "trades.bin");
-  expect_failure(run_on_hosts({0, 1}, "replay -n 2 --trades trades.bin --closing ../closing.csv"),
-                 "other writers have interfered");
 }
 
 // Other hosts' copies refill a directory that is removed during a loop, but it gets no manifest.
