@@ -16,6 +16,8 @@ MACHINES = tuple(range(HOST_COUNT))
 FAULTS = ("error", "failed-disk", "full-disk", "block", "blocked-disk", "kill")
 TIMEOUT_OPTIONS = ["--io-timeout", "4s", "--start-timeout", "5s", "--recover-timeout", "30s"]
 EXIT_TIMEOUT_S = 60
+# No process outlives the injector, without which each of its file operations would fail.
+PID_NAMESPACE_PREFIX = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
 class TinyAmendedInput(AmendedInput):
@@ -64,8 +66,8 @@ class DiskFaultJob:
 
     def _start_launcher(self, machine: int, fault: Optional[DiskFault]) -> Job:
         disk = self._get_disk(machine)
-        wrapper = [self._program.with_name("inject_disk_fault"), fault.kind, fault.operation_index, disk,
-                   self._directory / "operations"] if fault and fault.machine == machine else []
+        wrapper = [*PID_NAMESPACE_PREFIX, self._program.with_name("inject_disk_fault"), fault.kind,
+                   fault.operation_index, disk, self._directory / "operations"] if fault and fault.machine == machine else []
         command = [*self._network.get_command_prefix(machine), "env", "-C", disk, "RANKSCAN_LOG_RECOVERIES=1",
                    *wrapper, self._program, "replay", "-n", self._night.rank_count, "--nodes", HOST_COUNT,
                    "--node-rank", machine, *make_rendezvous_options(*MACHINES), "--key-file", "job.key",

@@ -61,3 +61,13 @@ The job now stops instead, as for any only copy that cannot be handed over (`Dra
 
 That fix was too narrow. A model tester made only the draining host's directory unreadable: the host then seemed to have no partition, and drained with the only copy. A host's report now says whether it has read all
 its files. If not, it counts as having every partition of a set that cannot be recomputed (`DrainWithReadError.*`).
+
+## A launcher without its state directory
+It forgets the sets of a subgroup that had no other host, and its drain gives 143 (`KnownIssueDrainAfterRestart.ALauncherWithoutItsStateKnowsOfASetThatOnlyItsHostHas`). These options were traced through the code, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Such a launcher never reports a release | Each host that replaces another has no state, so the ordinary drain after a replacement would exit with 1 |
+| The same, only in jobs that have called `split` | The same for each program with a subgroup for each host, although it has no data set |
+| The membership's list of committed output gets the set | A launcher's restart counts as a loss of that output, and fails the job |
+| A majority stores a flag before the subgroup's stage returns | It is exact. It needs a new field in the stored membership, which release 0.4.0 then refuses, and a vote of the whole job in each such stage |

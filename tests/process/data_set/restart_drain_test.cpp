@@ -1,4 +1,6 @@
 // A drain after a restart of the processes that knew of a data set, and a drain during a subgroup's stage.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "data_set/data_set_job.hpp"
@@ -185,6 +187,23 @@ TEST_F(DrainAfterRestart, AHostThatHasLostItsRanksKnowsOfASubgroupsSet) {
   signal_host(2, SIGCONT);
   wait_for_message(2, "spare");
   expect_unreleased_drain(2);
+}
+
+using KnownIssueDrainAfterRestart = DrainAfterRestart;
+
+// See journal/bugs/storage/drain-relied-on-the-ranks-memory.md.
+TEST_F(KnownIssueDrainAfterRestart, ALauncherWithoutItsStateKnowsOfASetThatOnlyItsHostHas) {
+  settings_["SUBGROUP"] = "1";
+  settings_["FIRST_WRITER"] = "4";
+  timeout_options_ = "--takeover-after 20s --recover-timeout 40s --grace-period 5s";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "plain calls"));
+  ended_processes_.merge(list_rank_processes(2));
+  kill_host(2);
+  ASSERT_GT(std::filesystem::remove_all(std::filesystem::path(get_path("state")) / "node-2"), 0U);
+  start_host(2);
+  ASSERT_NO_FATAL_FAILURE(wait_for_new_ranks(2));
+  const int exit_status = drain_host(2).exit_status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "143");
 }
 
 using DrainBetweenStages = DrainAfterRestart;
