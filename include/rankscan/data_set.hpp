@@ -173,6 +173,8 @@ struct OpenDataSetOptions {
   std::string stage = "open";
   std::function<bool()> is_stop_requested{};
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+  // Read all copies first. A partition without an intact one then counts as missing. Equal on all ranks.
+  bool verifies_cells = false;
 };
 
 // Collective, and a stage. Returns nullopt unless the hosts' directories together have a committed, durable set with
@@ -192,6 +194,9 @@ struct LeaderOptions {
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
   // The data sets below it are needed only until the call returns, so no later drain hands them over.
   std::filesystem::path scratch_directory{};
+  // If a read of the returned set finds no intact copy, the job recovers instead of waiting or failing, and calls this
+  // like the function. It calls write_data_set with `resume` and the set's own tasks and options. The handle keeps it.
+  std::function<void(Communicator&, const DataSet&)> recompute_data_set{};
 };
 
 struct LeaderResult {

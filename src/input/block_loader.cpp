@@ -359,7 +359,8 @@ bool BlockLoader::read_from_any_host(Pieces& pieces, LoadBuffers& buffers, const
     const std::string description = describe_missing_partition(partition, local_fault, &*fetch, false);
     if (have_all_answered && !is_outdated) {
       // An incomplete set is being recomputed.
-      if (is_recomputable_ && placement->is_complete) throw RecoveryRequest(description);
+      if (is_recomputable_ ? placement->is_complete : remote_->request_recomputation())
+        throw RecoveryRequest(description);
       if (!is_recomputable_ && !resources.has_absent_hosts) {
         throw Error(StatusCode::kInvalidArgument, describe_missing_partition(partition, local_fault, &*fetch, true));
       }

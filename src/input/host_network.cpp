@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "context/lane.hpp"
+#include "input/drain_check.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "rankscan/recovery.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 // A leader's inspections of its directories. One that fails has no copy, because the job can read those of other hosts.
 class Inspections {
  public:
+  explicit Inspections(bool has_recomputation_request) : has_recomputation_request_(has_recomputation_request) {}
+
   void start_inspection(const std::shared_ptr<DataSetState>& set, const HostLayout& layout,
                         const ServerAddress& server) {
     const detail::HostResources& resources = layout.own_host.resources;
@@ -32,7 +36,7 @@ class Inspections {
         reports_.push_back({entry.set->get_options().set_id});
       }
       reports_.back().server = entry.server;
-      if (entry.set->get_options().is_recomputable) {
+      if (entry.set->get_options().is_recomputable || (has_recomputation_request_ && entry.set->recompute_cells)) {
         reports_.back().recomputable_partition_count = entry.set->get_record()->definition.partition_count;
       }
     }
@@ -47,6 +51,7 @@ class Inspections {
     ServerAddress server;
   };
 
+  bool has_recomputation_request_;
   std::vector<Entry> entries_;
   std::vector<CopyReport> reports_;
 };
@@ -78,6 +83,21 @@ std::uint16_t count_min_copies(const DataSetState& set, const SetRecord& record)
     if (partition < partition_count) min_count = std::min(min_count, copy_count += difference);
   }
   return static_cast<std::uint16_t>(min_count);
+}
+
+// A recomputation can take as long as the set's own stages, and can wait for a host without ranks. So a request of the
+// job ends it, and is returned.
+JobRequest recompute_sets(Communicator& communicator, HostNetwork& network) try {
+  HostRounds rounds(communicator, network.get_client(), {});
+  network.synchronize(rounds);
+  return JobRequest::kNone;
+} catch (const DrainRequest& request) {
+  if (request.terms.may_release) return JobRequest::kDrain;
+  answer_drain(communicator, request.terms);
+  throw RecoveryRequest(request.what());
+} catch (const AgreedError& error) {
+  if (error.status().code() != StatusCode::kInterrupted) throw;
+  return JobRequest::kStop;
 }
 
 }  // namespace
@@ -189,8 +209,15 @@ void HostNetwork::begin_epoch(HostRounds& rounds) {
   const std::uint64_t host_set_id = detail::get_loop_state(rounds.get_communicator()).host_set_id;
   if (std::exchange(host_set_id_, host_set_id) != host_set_id) handed_over_host_count_ = 0;
   received_placements_.clear();
-  for (const std::shared_ptr<DataSetState>& set : list_sets()) set->get_remote()->outdate_placement();
+  std::array has_request{0};
+  for (const std::shared_ptr<DataSetState>& set : list_sets()) {
+    set->get_remote()->outdate_placement();
+    if (set->get_remote()->take_recomputation_request()) has_request[0] = 1;
+  }
   hold_election(rounds);
+  if (election_.has_sets)
+    rounds.get_communicator().all_reduce(has_request, has_request, make_max_operator<int>()).throw_if_failed();
+  has_recomputation_request_ = has_request[0] != 0;
   run_count_ = round_count_ = 0;
   are_sets_located_ = false;
 }
@@ -228,6 +255,11 @@ std::vector<std::byte> HostNetwork::run_leaders(HostRounds& rounds, const Leader
   return bytes;
 }
 
+bool HostNetwork::has_recomputation_request(HostRounds& rounds) {
+  begin_epoch(rounds);
+  return has_recomputation_request_ && !are_sets_located_;
+}
+
 void HostNetwork::synchronize(HostRounds& rounds) {
   begin_epoch(rounds);
   rounds.set_leader(election_.layout->is_leader);
@@ -240,7 +272,7 @@ void HostNetwork::synchronize(HostRounds& rounds) {
 
 std::vector<std::uint64_t> HostNetwork::locate_copies(const LeaderContext& context,
                                                       std::span<const std::shared_ptr<DataSetState>> sets) {
-  Inspections inspections;
+  Inspections inspections(has_recomputation_request_);
   for (const std::shared_ptr<DataSetState>& set : sets) {
     set->get_remote()->outdate_placement();
     inspections.start_inspection(set, *context.layout, serve_set(*set, *context.layout));
@@ -265,7 +297,10 @@ void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_
   const auto set = std::find_if(sets.rbegin(), sets.rend(), [&](const std::shared_ptr<DataSetState>& other) {
     return other->get_options().set_id == set_id && other->recompute_cells;
   });
-  if (!context.group.is_true_anywhere(set == sets.rend())) (*set)->recompute_cells(context);
+  if (context.group.is_true_anywhere(set == sets.rend())) return;
+  (*set)->recompute_cells(context);
+  // LeaderOptions::recompute_data_set has written the files through another handle.
+  if (!(*set)->get_options().is_recomputable) locate_copies(context, {&*set, 1});
 }
 
 void HostNetwork::locate_sets(const LeaderContext& context) {
@@ -336,6 +371,9 @@ void locate_sets_after_recovery(Communicator& communicator) {
 JobRequest synchronize_data_sets(Communicator& communicator) {
   const std::shared_ptr<HostNetwork> network = get_host_network(communicator);
   HostRounds rounds(communicator, network->get_client(), {.throws_on_request = false});
+  if (network->has_recomputation_request(rounds)) {
+    if (const JobRequest request = recompute_sets(communicator, *network); request != JobRequest::kNone) return request;
+  }
   network->synchronize(rounds);
   if (communicator.get_recovery_count() == 0) return JobRequest::kNone;
   while (true) {

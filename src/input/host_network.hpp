@@ -51,6 +51,8 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
                                      const BackupHandler& on_backup = {});
   // Collective, before all ranks read data sets: a run that only calls locate_sets(), if one is needed.
   void synchronize(HostRounds& rounds);
+  // Collective. True if a reader has lacked cells in the previous epoch, which the next run may have to recompute.
+  [[nodiscard]] bool has_recomputation_request(HostRounds& rounds);
   // Of the latest election: any rank has_known_sets().
   [[nodiscard]] bool has_any_rank_sets() const noexcept { return election_.has_sets; }
   // OutputHandover::copy_count of the latest loop that has committed output.
@@ -125,8 +127,9 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   // Of the epoch of the latest election, and equal on all ranks.
   Election election_;
   std::uint64_t run_count_ = 0;
-  std::uint64_t round_count_ = 0;  // Of the FollowerChannel.
-  bool are_sets_located_ = false;  // By a run that has returned.
+  std::uint64_t round_count_ = 0;           // Of the FollowerChannel.
+  bool are_sets_located_ = false;           // By a run that has returned.
+  bool has_recomputation_request_ = false;  // See RemoteCopies::request_recomputation.
 
   // Of the latest run.
   bool needs_location_ = false;

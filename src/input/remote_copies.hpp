@@ -26,9 +26,17 @@ class RemoteCopies {
   // Ends the transfers that depend on the current placement.
   void outdate_placement();
 
+  // See LeaderOptions::recompute_data_set.
+  void allow_recomputation() noexcept { can_recompute_ = true; }
+  // Returns false unless it is allowed. The request takes effect in the next recovery.
+  bool request_recomputation() noexcept { return has_recomputation_request_ = can_recompute_.load(); }
+  bool take_recomputation_request() noexcept { return has_recomputation_request_.exchange(false); }
+
  private:
   std::shared_ptr<CopyClient> client_;
   std::atomic<std::uint64_t> set_id_ = 0;
+  std::atomic<bool> can_recompute_ = false;
+  std::atomic<bool> has_recomputation_request_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const SetPlacement> placement_;
   std::stop_source replacement_source_;

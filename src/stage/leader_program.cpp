@@ -14,11 +14,6 @@ using input::LeaderContext;
 
 thread_local LeaderProgram* current_program = nullptr;
 
-// With several hosts, the other leaders have the records, and they know that all have them. A deputy could have fewer.
-bool needs_backups(const LeaderContext& context) {
-  return context.layout->leaders.size() == 1 && context.layout->has_followers;
-}
-
 }  // namespace
 
 // It has the records from `first_index` on, or a change of the log of the stage with that index.
@@ -32,6 +27,11 @@ struct LeaderProgram::Backup {
 
 LeaderProgram* LeaderProgram::find_current(const Communicator& communicator) noexcept {
   return current_program != nullptr && &current_program->communicator_ == &communicator ? current_program : nullptr;
+}
+
+// With several hosts, the other leaders have the records, and they know that all have them. A deputy could have fewer.
+bool LeaderProgram::needs_backups(const LeaderContext& context) const {
+  return has_deputy_ && context.layout->leaders.size() == 1 && context.layout->has_followers;
 }
 
 void LeaderProgram::pass_control(bool is_function_running) {
@@ -164,7 +164,7 @@ void LeaderProgram::run_current_stage(const LeaderContext& context) {
 }
 
 std::vector<std::byte> LeaderProgram::run_attempt(const LeaderContext& context) {
-  context.send_backup(encode_fields(needs_backups(context) ? Backup{0, records_} : Backup()));
+  if (has_deputy_) context.send_backup(encode_fields(needs_backups(context) ? Backup{0, records_} : Backup()));
   while (true) {
     share_records(context);
     context.rounds.get_needs().end_stage(context.group.get_stop_token());

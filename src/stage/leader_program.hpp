@@ -17,9 +17,10 @@ namespace rankscan::stage {
 
 class LeaderProgram {
  public:
+  // Without `has_deputy` the program exists only on the leaders, for one attempt.
   LeaderProgram(const Communicator& communicator, std::uint64_t origin_id,
-                std::function<std::vector<std::byte>()> function)
-      : communicator_(communicator), origin_id_(origin_id), function_(std::move(function)) {}
+                std::function<std::vector<std::byte>()> function, bool has_deputy = true)
+      : communicator_(communicator), origin_id_(origin_id), function_(std::move(function)), has_deputy_(has_deputy) {}
   LeaderProgram(const LeaderProgram&) = delete;
   LeaderProgram& operator=(const LeaderProgram&) = delete;
   ~LeaderProgram() { end_function({StatusCode::kInterrupted, "the stage has ended"}); }
@@ -56,6 +57,7 @@ class LeaderProgram {
   };
   struct Backup;
 
+  [[nodiscard]] bool needs_backups(const input::LeaderContext& context) const;
   void run_function();
   void resume_function(const detail::HostResources& resources);
   void pass_control(bool is_function_running);
@@ -66,6 +68,7 @@ class LeaderProgram {
   const Communicator& communicator_;
   std::uint64_t origin_id_;
   std::function<std::vector<std::byte>()> function_;
+  bool has_deputy_;
   std::vector<Record> records_;
   std::size_t next_index_ = 0;                          // Of the function's current or next stage.
   std::map<std::uint64_t, std::uint64_t> call_counts_;  // By stage key.

@@ -56,7 +56,8 @@ class SetOpener {
               ->assign_path_number(hash_position(detail::get_loop_state(communicator)), directory);
       description_.key_settings.emplace_back("number of the directory", std::to_string(number + 1));
     }
-    description_.other_settings = {{"waits_for_partitions option", options.waits_for_partitions ? "set" : "not set"}};
+    description_.other_settings = {{"waits_for_partitions option", options.waits_for_partitions ? "set" : "not set"},
+                                   {"verifies_cells option", options.verifies_cells ? "set" : "not set"}};
     description_.check_arguments = [this] {
       has_joined_attempt_ = true;
       if (directory_.empty()) throw std::invalid_argument("the data set's directory is an empty path");
@@ -116,6 +117,20 @@ class SetOpener {
                          [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
   }
 
+  // Marks the damaged files. The hosts divide those of a network file system, which they usually share.
+  void verify_cells(const input::LeaderContext& context) {
+    input::DirectoryWorker& worker = state_->get_worker(context.layout->own_host.resources);
+    std::future<bool> result =
+        worker.submit_job([files = state_->get_files(), layout = context.layout](const storage::Directory& directory) {
+          if (!directory.read_status("")) return true;
+          const bool is_shared = directory.is_on_network_file_system();
+          return files->verify_files(directory, [&](const std::string& stem) {
+            return !is_shared || storage::hash_text(stem) % layout->leaders.size() == layout->own_index;
+          });
+        });
+    context.group.gather_reports<bool>([&] { return poll_optional_job(worker, result); });
+  }
+
   // Returns the partitions that no host has.
   input::PartitionSet locate_copies(const input::LeaderContext& context,
                                     const std::shared_ptr<const input::SetRecord>& record) {
@@ -132,7 +147,8 @@ class SetOpener {
     input::PartitionSet complete;
     for (const input::CopyReport& report : reports) {
       complete.insert(copies.emplace_back(report.get_copies()).complete);
-      complete.insert(copies.back().damaged);  // The copies may be damaged in different pieces.
+      // The copies may be damaged in different pieces.
+      if (!options_.verifies_cells) complete.insert(copies.back().damaged);
     }
     context.network.set_placement(*state_, context.layout, std::move(copies), record->definition.partition_count);
     return complete.get_complement(record->definition.partition_count);
@@ -145,6 +161,7 @@ class SetOpener {
     const std::uint64_t set_id = context.group.broadcast_value(generate_random_id(), 0);
     state_->assign_set_id(set_id);
     state_->select_committed_files(*record);
+    if (options_.verifies_cells) verify_cells(context);
     const input::PartitionSet missing = locate_copies(context, record);
     if (missing.get_ranges().empty()) {
       context.network.register_set(context, *state_, *record);

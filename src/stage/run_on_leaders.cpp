@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 
+#include "input/set_directory.hpp"
 #include "stage/leader_program.hpp"
 #include "stage/record_search.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan {
 namespace {
@@ -26,11 +28,54 @@ ReturnedSet describe_set(const input::DataSetState& state, const LeaderOptions& 
   if (set.is_recomputable || state.is_removed()) {
     throw std::invalid_argument("the data set that run_on_leaders returns must be neither recomputable nor removed");
   }
+  if (options.recompute_data_set && (!set.is_durable || state.get_record()->definition.identity.empty()))
+    throw std::invalid_argument("recompute_data_set needs a durable data set with an identity");
   if (set.directories.front() != options.directory) {
     throw std::invalid_argument(fmt::format("the returned data set is in {}, but the directory of run_on_leaders is {}",
                                             set.directories.front().native(), options.directory.native()));
   }
   return {set.key, set.is_durable, {set.set_id, *state.get_record()}};
+}
+
+// The handle reads the files of its own origin, which write_data_set resumes only if some host has that commit record.
+void restore_record(const input::LeaderContext& context, input::DataSetState& state) {
+  input::DirectoryWorker& worker = state.get_worker(context.layout->own_host.resources);
+  std::future<bool> result = worker.submit_job(
+      [record = state.get_record(), is_writer = context.group.is_coordinator()](const storage::Directory& directory) {
+        if (is_writer) input::publish_set_record(directory, *record);
+        return true;
+      });
+  context.group.gather_reports<bool>([&] { return input::poll_job(worker, result); });
+}
+
+// A recovery discards the program, because the next epoch may have the cells again.
+void allow_recomputation(const DataSet& set, const LeaderOptions& options) {
+  input::DataSetState& state = *set.get_state();
+  state.recompute_cells = [weak_state = std::weak_ptr(set.get_state()),
+                           recompute = options.recompute_data_set](const input::LeaderContext& context) {
+    const DataSet handle(weak_state.lock());
+    restore_record(context, *handle.get_state());
+    Communicator& communicator = context.rounds.get_communicator();
+    const auto run_function = [&] {
+      recompute(communicator, handle);
+      return std::vector<std::byte>();
+    };
+    const std::uint64_t origin_id = context.group.broadcast_value(generate_random_id(), 0);
+    stage::LeaderProgram(communicator, origin_id, run_function, /*has_deputy=*/false).run_attempt(context);
+  };
+  state.get_remote()->allow_recomputation();
+}
+
+DataSet adopt_returned_set(Communicator& communicator, ReturnedSet set, const LeaderOptions& options) {
+  auto state = std::make_shared<input::DataSetState>(input::SetOptions{{options.directory},
+                                                                       set.key,
+                                                                       set.result.set_id,
+                                                                       set.is_durable,
+                                                                       false,
+                                                                       options.io_timeout,
+                                                                       stage::get_set_writer(communicator)},
+                                                     input::get_host_network(communicator));
+  return stage::adopt_set(communicator, std::move(state), std::move(set.result));
 }
 
 }  // namespace
@@ -68,17 +113,9 @@ LeaderResult run_on_leaders(Communicator& communicator, const LeaderOptions& opt
     throw;
   }
   if (!options.scratch_directory.empty()) input::get_host_network(communicator)->forget_sets(options.scratch_directory);
-  if (!encoded.set || own_set) return {std::move(encoded.summary), std::move(own_set)};
-  const ReturnedSet& set = *encoded.set;
-  auto state = std::make_shared<input::DataSetState>(input::SetOptions{{options.directory},
-                                                                       set.key,
-                                                                       set.result.set_id,
-                                                                       set.is_durable,
-                                                                       false,
-                                                                       options.io_timeout,
-                                                                       stage::get_set_writer(communicator)},
-                                                     input::get_host_network(communicator));
-  return {std::move(encoded.summary), stage::adopt_set(communicator, std::move(state), std::move(encoded.set->result))};
+  if (encoded.set && !own_set) own_set = adopt_returned_set(communicator, std::move(*encoded.set), options);
+  if (own_set && options.recompute_data_set) allow_recomputation(*own_set, options);
+  return {std::move(encoded.summary), std::move(own_set)};
 }
 
 }  // namespace rankscan

@@ -10,6 +10,7 @@
 #include "replay/ingest/reconciled_input.hpp"
 #include "replay/ingest/scratch_directory.hpp"
 #include "replay/input/resolved_input.hpp"
+#include "system/diagnostic.hpp"
 #include "system/io_deadline.hpp"
 #include "system/path_operations.hpp"
 
@@ -49,18 +50,81 @@ std::string encode_set_metadata(StageRunner& stages, const InputDescription& des
   return stages.run_stage({.name = "describe", .tasks = {{"the books"}}, .is_saved = false}, compress_text).front();
 }
 
-IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
-                           const std::function<void(const TaskContext&, CellPacker&)>& pack_events) {
-  const Partition partition = choose_partition(stages.get_options(), description.summary.get_totals());
-  description.has_default_steps = !stages.get_options().has_given_step_count &&
-                                  partition.step_count != get_standard_step_count(partition.event_count);
-  const auto write_task = [&](DataSetWriter& writer) {
+using PackFunction = std::function<void(const TaskContext&, CellPacker&)>;
+
+DataSet write_cells(StageRunner& stages, const Stage& stage, const Partition& partition, std::string metadata,
+                    const PackFunction& pack_events) {
+  return stages.write_result_set(stage, partition.step_count, std::move(metadata), [&](DataSetWriter& writer) {
     CellPacker packer(partition, writer);
     pack_events(writer.get_context(), packer);
     packer.finish_task();
-  };
+  });
+}
+
+IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
+                           const PackFunction& pack_events) {
+  const Partition partition = choose_partition(stages.get_options(), description.summary.get_totals());
+  description.has_default_steps = !stages.get_options().has_given_step_count &&
+                                  partition.step_count != get_standard_step_count(partition.event_count);
   return describe_event_set(
-      stages.write_result_set(stage, partition.step_count, encode_set_metadata(stages, description), write_task));
+      write_cells(stages, stage, partition, encode_set_metadata(stages, description), pack_events));
+}
+
+Stage make_pack_stage(const ReconciledInput& input) {
+  return input.get_blocks().make_stage("pack", input.get_blocks().layout.list_block_indices());
+}
+
+void pack_block(const ReconciledInput& input, const TaskContext& context, CellPacker& packer) {
+  const EditedBlock block = input.get_blocks().open_block(context.task_index, context);
+  EventColumns events{.first_index = input.get_first_event_index(context.task_index)};
+  for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
+    const PackedBatch rows = block.rows.load_batch(batch);
+    unpack_final_events(block, batch, rows, Scaling::kWithExponents, events);
+    packer.append_batch(events);
+    events.first_index += events.row_count;
+  }
+}
+
+void remove_unused_scratch_files(const std::filesystem::path& directory) {
+  if (const FileDescriptor lock = lock_unused_scratch_directory(directory); lock.is_open())
+    remove_scratch_files(directory);
+}
+
+// Repeats the stages of the conversion, but packs only the blocks whose cells `events` has lost.
+void repair_events(Communicator& communicator, const IngestOptions& options, const DataSet& events) {
+  const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
+  StageRunner stages(communicator, options);
+  InputPlan plan = plan_input(stages, ContentHashing::kFirst);
+  if (stages.get_identity() != events.get_identity()) {
+    throw InputError(
+        fmt::format("no host has an intact copy of some events in {}, and the trade files have changed "
+                    "since their conversion",
+                    options.directory.native()));
+  }
+  const ReconciledInput input(stages, plan);
+  const Partition partition{input.get_description().summary.event_count, events.get_step_count(),
+                            events.get_partition_count()};
+  write_cells(stages, make_pack_stage(input), partition, events.get_metadata(),
+              std::bind_front(pack_block, std::cref(input)));
+}
+
+// For LeaderOptions::recompute_data_set. It keeps only those callbacks of `options` that outlive the events.
+auto make_event_repair(const IngestOptions& options) {
+  IngestOptions repair{.input = options.input,
+                       .directory = options.directory,
+                       .scratch_directory = options.scratch_directory,
+                       .copy_count = options.copy_count,
+                       .has_other_hosts = options.has_other_hosts,
+                       .resumes = true,
+                       .is_stop_requested = options.is_stop_requested};
+  repair.input.on_notice = [](std::string_view /*notice*/) {};
+  return [repair = std::move(repair)](Communicator& communicator, const DataSet& events) mutable {
+    print_diagnostic(fmt::format("warning: some events in {} have no intact copy; converting the trade files again",
+                                 repair.directory.native()));
+    repair.partition_count = events.get_partition_count();
+    repair_events(communicator, repair, events);
+    remove_unused_scratch_files(repair.scratch_directory);
+  };
 }
 
 void check_input_is_not_replaced(const IngestOptions& options) {
@@ -99,19 +163,8 @@ std::optional<IngestedInput> run_stages(Communicator& communicator, const Ingest
     stages.load_checkpoints();
   }
   const ReconciledInput input(stages, plan);
-  const FinalBlocks& blocks = input.get_blocks();
-  const auto pack_block = [&](const TaskContext& context, CellPacker& packer) {
-    const EditedBlock block = blocks.open_block(context.task_index, context);
-    EventColumns events{.first_index = input.get_first_event_index(context.task_index)};
-    for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
-      const PackedBatch rows = block.rows.load_batch(batch);
-      unpack_final_events(block, batch, rows, Scaling::kWithExponents, events);
-      packer.append_batch(events);
-      events.first_index += events.row_count;
-    }
-  };
-  const Stage stage = blocks.make_stage("pack", blocks.layout.list_block_indices());
-  return add_file_versions(write_events(stages, stage, input.get_description(), pack_block));
+  return add_file_versions(write_events(stages, make_pack_stage(input), input.get_description(),
+                                        std::bind_front(pack_block, std::cref(input))));
 }
 
 struct LeaderSummary {
@@ -153,7 +206,8 @@ std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, c
                              .is_stop_requested = options.is_stop_requested,
                              .on_progress = options.on_progress,
                              .directory = options.directory,
-                             .scratch_directory = options.scratch_directory},
+                             .scratch_directory = options.scratch_directory,
+                             .recompute_data_set = make_event_repair(options)},
                             convert_input);
   } catch (const Error& error) {
     if (communicator.size() == 1 && own_error) std::rethrow_exception(own_error);
@@ -193,8 +247,7 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
     return result;
   } catch (const InputError&) {
     // After any other failure, a later job can continue from it.
-    if (const FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open())
-      remove_scratch_files(options.scratch_directory);
+    remove_unused_scratch_files(options.scratch_directory);
     throw;
   }
 }

@@ -101,9 +101,7 @@ std::pair<std::filesystem::path, RunIdentity> StageRunner::locate_next_checkpoin
 void StageRunner::load_checkpoints() {
   for (; options_.saves_checkpoints; ++checkpoint_count_) {
     auto [directory, identity] = locate_next_checkpoint();
-    std::optional<DataSet> data = open_data_set(
-        communicator_, directory,
-        {.identity = std::move(identity), .stage = "open checkpoint", .is_stop_requested = options_.is_stop_requested});
+    std::optional<DataSet> data = open_intact_set("open checkpoint", directory, std::move(identity));
     if (!data) return;
     for (EncodedResults& results :
          decode_intermediate<std::vector<EncodedResults>>(std::as_bytes(std::span(data->get_metadata())))) {
@@ -199,10 +197,17 @@ Shuffle StageRunner::send_shuffle(const Stage& stage, ShuffleSize size,
   return std::move(write_shuffle(stage, std::move(size), ShuffleRetention::kRecomputed, write_without_result).shuffle);
 }
 
+std::optional<DataSet> StageRunner::open_intact_set(std::string stage, const std::filesystem::path& directory,
+                                                    RunIdentity identity) {
+  return open_data_set(communicator_, directory,
+                       {.identity = std::move(identity),
+                        .stage = std::move(stage),
+                        .is_stop_requested = options_.is_stop_requested,
+                        .verifies_cells = true});
+}
+
 std::optional<DataSet> StageRunner::open_result_set() {
-  return open_data_set(
-      communicator_, options_.directory,
-      {.identity = identity_, .stage = "open events", .is_stop_requested = options_.is_stop_requested});
+  return open_intact_set("open events", options_.directory, identity_);
 }
 
 DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_count, std::string metadata,

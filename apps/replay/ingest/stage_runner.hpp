@@ -128,6 +128,8 @@ class StageRunner {
   }
   // Its directory and its identity.
   [[nodiscard]] std::pair<std::filesystem::path, RunIdentity> locate_next_checkpoint() const;
+  [[nodiscard]] std::optional<DataSet> open_intact_set(std::string stage, const std::filesystem::path& directory,
+                                                       RunIdentity identity);
   [[nodiscard]] FinishedStage take_loaded_stage(const Stage& stage);
   [[nodiscard]] TaskOptions make_task_options(const Stage& stage);
   [[nodiscard]] EncodedResults run_encoded_stage(const Stage& stage, const TaskFunction& run_task);

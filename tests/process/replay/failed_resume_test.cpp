@@ -18,17 +18,6 @@ class KnownIssueResume : public HostDirectories {
   }
 };
 
-TEST_F(KnownIssueResume, DamagedEventsAreConvertedAgain) {
-  write_file({0}, "trades.csv", make_trades(0));
-  const std::string words = "replay -n 1 --trades trades.csv --output output --resume";
-  ASSERT_EQ(run_on_machine(words).exit_status, 0);
-  for (const auto& entry : fs::directory_iterator(get_path(0, "output/events"))) {
-    if (entry.path().extension() == ".cells") corrupt_file(entry, static_cast<std::streamoff>(entry.file_size() / 2));
-  }
-  ASSERT_TRUE(remove(get_path(0, "output/part-00000")));
-  expect_failure(run_on_machine(words), "no host has an intact copy of partition 0");
-}
-
 TEST_F(KnownIssueResume, TheParsedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   std::string trades = make_trades(0);
