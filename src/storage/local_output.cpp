@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "storage/format/checksum.hpp"
-#include "storage/merged_output.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -55,10 +54,13 @@ void add_intact_blocks(const Directory& directory, const std::string& name, cons
 
 }  // namespace
 
-std::optional<LocalOutput> find_local_output(std::span<const Directory> directories, const Manifest& manifest) {
+std::optional<LocalOutput> find_local_output(std::span<const Directory> directories, const SavedRun& run) {
+  const Manifest& manifest = run.manifest;
   std::vector<DirectoryContent> contents;
   visit_readable_directories(directories, [&](const Directory& directory) {
-    DirectoryContent content{&directory, find_commit_record(directory, manifest.run_id)};
+    DirectoryContent content{&directory, std::nullopt};
+    if (!run.other_attempt_indices.contains(&directory - directories.data()))
+      content.record = find_commit_record(directory, manifest.run_id);
     for (std::string& name : directory.list_files()) {
       if (parse_part_name(name)) content.part_names.emplace(hash_text(name), std::move(name));
     }
@@ -67,16 +69,18 @@ std::optional<LocalOutput> find_local_output(std::span<const Directory> director
   const CommitRecord* const record = select_record(contents);
   if (record == nullptr) return std::nullopt;
 
-  // The record describes a file only in a directory of its own job.
-  std::set<std::uint64_t> listed_ids;
-  for (const CommittedRange& range : record->ranges) listed_ids.insert(range.file_id);
-  std::map<std::uint64_t, std::uint64_t> file_sizes;  // Of the described files, by id.
+  // The record describes a file only in its own directory. Another one can have an earlier attempt's file of that name.
+  using FileKey = std::pair<std::uint64_t, std::uint64_t>;  // The directory's index and the file's id.
+  std::set<FileKey> listed_keys;
+  for (const CommittedRange& range : record->ranges) listed_keys.emplace(range.directory_index, range.file_id);
+  std::map<FileKey, std::uint64_t> file_sizes;  // Of the described files.
   std::vector<std::pair<const Directory*, const std::string*>> other_files;
   for (const DirectoryContent& content : contents) {
     const bool has_record = content.record && content.record->ranges == record->ranges;
     for (const auto& [file_id, name] : content.part_names) {
-      if (has_record && listed_ids.contains(file_id)) {
-        file_sizes[file_id] = std::max(file_sizes[file_id], PartReader(*content.directory, name).get_byte_count());
+      const FileKey key{has_record ? content.record->directory_index : 0, file_id};
+      if (has_record && listed_keys.contains(key)) {
+        file_sizes[key] = std::max(file_sizes[key], PartReader(*content.directory, name).get_byte_count());
       } else {
         other_files.emplace_back(content.directory, &name);
       }
@@ -87,7 +91,7 @@ std::optional<LocalOutput> find_local_output(std::span<const Directory> director
   std::uint64_t byte_count = 0;
   std::uint64_t extent_count = 0;
   for (const CommittedRange& range : record->ranges) {
-    const auto file = file_sizes.find(range.file_id);
+    const auto file = file_sizes.find({range.directory_index, range.file_id});
     if (file == file_sizes.end()) continue;
     output.steps[{range.partition_count, range.partition}].insert({range.first_step, range.end_step});
     byte_count += std::exchange(file->second, 0);
@@ -97,6 +101,26 @@ std::optional<LocalOutput> find_local_output(std::span<const Directory> director
   for (const auto& file : other_files)
     run_if_permitted([&] { add_intact_blocks(*file.first, *file.second, manifest, output.steps); });
   return output;
+}
+
+bool has_all_output(std::span<const Directory> directories, const Manifest& manifest, std::uint64_t end_step) {
+  StepsByPartition stored_steps;
+  visit_readable_directories(directories, [&](const Directory& directory) {
+    for (const std::string& name : directory.list_files()) {
+      if (parse_part_name(name)) run_if_permitted([&] { add_intact_blocks(directory, name, manifest, stored_steps); });
+    }
+  });
+  std::map<std::uint32_t, std::pair<std::uint32_t, StepSet>> layouts;  // The partitions found, and their gaps.
+  for (const auto& [key, steps] : stored_steps) {
+    auto& [found_count, gaps] = layouts[key.first];
+    ++found_count;
+    gaps.insert(steps.get_complement(end_step));
+  }
+  StepSet complete_steps;
+  for (const auto& [partition_count, layout] : layouts) {
+    if (layout.first == partition_count) complete_steps.insert(layout.second.get_complement(end_step));
+  }
+  return complete_steps.count_steps() == end_step;
 }
 
 }  // namespace rankscan::storage

@@ -7,6 +7,7 @@
 
 #include "storage/catalog/coverage.hpp"
 #include "storage/format/commit_record.hpp"
+#include "storage/merged_output.hpp"
 
 namespace rankscan::storage {
 
@@ -18,7 +19,10 @@ struct LocalOutput {
 };
 
 // Returns nullopt if no directory has an intact commit record.
-[[nodiscard]] std::optional<LocalOutput> find_local_output(std::span<const Directory> directories,
-                                                           const Manifest& manifest);
+[[nodiscard]] std::optional<LocalOutput> find_local_output(std::span<const Directory> directories, const SavedRun& run);
+
+// True if the directories have an intact copy of all output before `end_step`. It reads that output.
+[[nodiscard]] bool has_all_output(std::span<const Directory> directories, const Manifest& manifest,
+                                  std::uint64_t end_step);
 
 }  // namespace rankscan::storage

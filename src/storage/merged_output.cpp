@@ -11,6 +11,7 @@
 
 #include "base/assert.hpp"
 #include "storage/format/commit_record.hpp"
+#include "storage/local_output.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::storage {
@@ -25,6 +26,50 @@ std::size_t get_max_open_file_count() { return get_descriptor_limit() / 2; }
 std::string describe_directories(std::span<const Directory> directories) {
   return directories.size() == 1 ? directories.front().get_path()
                                  : fmt::format("the {} directories", directories.size());
+}
+
+void merge_manifest(Manifest manifest, Manifest& merged) {
+  if (std::tie(manifest.metadata_version, manifest.metadata) > std::tie(merged.metadata_version, merged.metadata)) {
+    merged.metadata = std::move(manifest.metadata);
+    merged.metadata_version = manifest.metadata_version;
+  }
+  merged.needs_commit_record = merged.needs_commit_record && manifest.needs_commit_record;
+  if (manifest.version_1_parts) merged.version_1_parts = manifest.version_1_parts;
+}
+
+// It also sets run.is_finished.
+void read_latest_checkpoint(std::span<const Directory> directories, SavedRun& run) {
+  std::map<std::uint64_t, std::string> corrupt_paths;  // By step.
+  bool is_committed = !run.manifest.needs_commit_record;
+  visit_readable_directories(directories, [&](const Directory& directory) {
+    if (run.other_attempt_indices.contains(&directory - directories.data())) return;
+    CheckpointSearch search = find_checkpoint(directory, run.manifest.run_id, run.manifest.step_count);
+    if (!search.corrupt_name.empty()) corrupt_paths[search.corrupt_step] = directory.get_path(search.corrupt_name);
+    if (search.checkpoint && (!run.checkpoint || search.checkpoint->step > run.checkpoint->step)) {
+      run.checkpoint = std::move(search.checkpoint);
+    }
+    is_committed = is_committed || find_commit_record(directory, run.manifest.run_id);
+  });
+  run.is_finished = is_committed && run.checkpoint && run.checkpoint->step == run.manifest.step_count;
+  if (!corrupt_paths.empty() && (!run.checkpoint || corrupt_paths.rbegin()->first > run.checkpoint->step)) {
+    throw std::runtime_error(
+        fmt::format("{} is not a valid checkpoint; resume the run to recompute it", corrupt_paths.rbegin()->second));
+  }
+}
+
+// An incomplete attempt would let a reader of the local output omit what the directories have of the others.
+SavedRun select_attempt(std::span<const Directory> directories, std::vector<SavedRun> runs) {
+  const auto get_progress = [](const SavedRun& run) {
+    return std::pair(run.is_finished, run.checkpoint ? run.checkpoint->step : 0);
+  };
+  std::ranges::stable_sort(runs, std::greater(), get_progress);
+  for (SavedRun& run : runs) {
+    if (run.checkpoint && has_all_output(directories, run.manifest, run.checkpoint->step)) return std::move(run);
+  }
+  throw std::runtime_error(fmt::format(
+      "{} have {} attempts at the run, which other host counts or releases have started, and none is complete; add "
+      "the other directories of one attempt, or resume the run with these",
+      describe_directories(directories), runs.size()));
 }
 
 }  // namespace
@@ -42,7 +87,9 @@ void visit_readable_directories(std::span<const Directory> directories,
 }
 
 std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
-  std::optional<SavedRun> run;
+  std::optional<Manifest> first_manifest;
+  std::map<RunStart::BlockKey, SavedRun> attempts;
+  std::map<std::ptrdiff_t, RunStart::BlockKey> keys_by_index;
   std::exception_ptr first_error;
   for (const Directory& directory : directories) {
     std::optional<Manifest> manifest;
@@ -53,39 +100,29 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
       if (!first_error) first_error = std::current_exception();
     }
     if (!manifest) continue;
-    if (!run) run = SavedRun{*manifest};
-    check_same_run(*manifest, run->manifest, directory.get_path());
-    check_same_start(manifest->get_start(), run->manifest.get_start(), *manifest, directory.get_path());
+    if (!first_manifest) first_manifest = manifest;
+    check_same_run(*manifest, *first_manifest, directory.get_path());
+    if (!manifest->has_program_identity())
+      check_same_start(manifest->get_start(), first_manifest->get_start(), *manifest, directory.get_path());
     // A manifest does not tell which parameters identity_id omits, so the later directories are compared with all of
     // them.
-    RunIdentity& compared = run->manifest.added_identity;
+    RunIdentity& compared = first_manifest->added_identity;
     if (compared.size() < manifest->identity.size()) compared = manifest->identity;
-    if (std::tie(manifest->metadata_version, manifest->metadata) >
-        std::tie(run->manifest.metadata_version, run->manifest.metadata)) {
-      run->manifest.metadata = std::move(manifest->metadata);
-      run->manifest.metadata_version = manifest->metadata_version;
-    }
-    run->manifest.needs_commit_record = run->manifest.needs_commit_record && manifest->needs_commit_record;
-    if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;
+    const RunStart::BlockKey key = keys_by_index[&directory - directories.data()] =
+        manifest->get_start().get_block_key();
+    if (!attempts.contains(key)) attempts.emplace(key, SavedRun{*manifest});
+    merge_manifest(std::move(*manifest), attempts.at(key).manifest);
   }
-  if (!run && first_error) std::rethrow_exception(first_error);
-  if (!run) return std::nullopt;
-  std::map<std::uint64_t, std::string> corrupt_paths;  // By step.
-  bool is_committed = !run->manifest.needs_commit_record;
-  visit_readable_directories(directories, [&](const Directory& directory) {
-    CheckpointSearch search = find_checkpoint(directory, run->manifest.run_id, run->manifest.step_count);
-    if (!search.corrupt_name.empty()) corrupt_paths[search.corrupt_step] = directory.get_path(search.corrupt_name);
-    if (search.checkpoint && (!run->checkpoint || search.checkpoint->step > run->checkpoint->step)) {
-      run->checkpoint = std::move(search.checkpoint);
+  if (attempts.empty() && first_error) std::rethrow_exception(first_error);
+  if (attempts.empty()) return std::nullopt;
+  std::vector<SavedRun> runs;
+  for (auto& [key, run] : attempts) {
+    for (const auto& [index, other_key] : keys_by_index) {
+      if (other_key != key) run.other_attempt_indices.insert(index);
     }
-    is_committed = is_committed || find_commit_record(directory, run->manifest.run_id);
-  });
-  run->is_finished = is_committed && run->checkpoint && run->checkpoint->step == run->manifest.step_count;
-  if (!corrupt_paths.empty() && (!run->checkpoint || corrupt_paths.rbegin()->first > run->checkpoint->step)) {
-    throw std::runtime_error(
-        fmt::format("{} is not a valid checkpoint; resume the run to recompute it", corrupt_paths.rbegin()->second));
+    read_latest_checkpoint(directories, runs.emplace_back(std::move(run)));
   }
-  return run;
+  return runs.size() == 1 ? std::move(runs.front()) : select_attempt(directories, std::move(runs));
 }
 
 void check_readable_run(const std::optional<SavedRun>& run, std::span<const Directory> directories,

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "rankscan/saved_output.hpp"
@@ -16,10 +17,14 @@ struct SavedRun {
   Manifest manifest;
   std::optional<Checkpoint> checkpoint;  // The latest.
   bool is_finished = false;              // The run is committed, and that checkpoint is of its last step.
+  // The indices of the directories whose manifests have another RunStart::BlockKey. Their checkpoints and commit
+  // records do not count.
+  std::set<std::ptrdiff_t> other_attempt_indices{};
 };
 
-// Returns nullopt if no directory has a manifest. Throws if they hold different runs, or if every copy of the manifest
-// or of the latest checkpoint is corrupt.
+// Returns nullopt if no directory has a manifest. Of several attempts at one run, it selects the furthest one whose
+// saved output is complete. Throws if there is none, if they hold different runs, or if every copy of the manifest or
+// of the latest checkpoint is corrupt.
 [[nodiscard]] std::optional<SavedRun> read_saved_run(std::span<const Directory> directories);
 
 // Throws unless there is a run with a checkpoint. Without allows_partial, the run must be finished.

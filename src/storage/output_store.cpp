@@ -140,8 +140,9 @@ StepRange OutputStore::open() {
   const detail::HostDescription host = environment_.describe_host();
   const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run,
                                       combines_partitions(map_)};
-  const IoThread::Ticket ticket =
-      io_thread_.submit_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
+  const IoThread::Ticket ticket = io_thread_.submit_task(
+      [files = files_, run = manifest_, settings, is_writer = writes_checkpoints(), make = opened.make_manifest] {
+        files->make_manifest = make;
         files->open_files(run, settings, is_writer);
       });
 

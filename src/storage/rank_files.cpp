@@ -1,5 +1,7 @@
 #include "storage/rank_files.hpp"
 
+#include <fmt/core.h>
+
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -7,6 +9,7 @@
 #include "base/assert.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::storage {
 
@@ -50,7 +53,17 @@ void RankFiles::commit_run(const CommitRecord& record, const Checkpoint& last_ch
 
 void RankFiles::check_manifest(bool must_read_device) const {
   if (must_read_device) directory.flush_file(kManifestName);
-  const std::optional<Manifest> found = read_manifest(directory);
+  std::optional<Manifest> found = read_intact_manifest(directory);
+  if (!found) {
+    print_diagnostic(
+        fmt::format("warning: {} is missing or corrupt; writing it again", directory.get_path(kManifestName)));
+    Manifest manifest = make_manifest();
+    if (manifest_.version_1_parts && manifest_.version_1_parts->durable_step_count != 0)
+      manifest.version_1_parts = manifest_.version_1_parts;
+    publish_manifest(directory, std::move(manifest));
+    if (must_read_device) directory.flush_file(kManifestName);
+    found = read_manifest(directory);
+  }
   if (!found) throw std::runtime_error(directory.get_path(kManifestName) + " was removed while the job ran");
   check_same_run(*found, manifest_, directory.get_path());
   check_same_start(found->get_start(), manifest_.get_start(), manifest_, directory.get_path());

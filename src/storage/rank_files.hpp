@@ -24,9 +24,10 @@ struct RankFiles {
   std::shared_ptr<IoWatchdog> watchdog;
   Directory directory;
   PartWriter parts{directory, PartKind::kOutput};
+  std::function<Manifest()> make_manifest;  // See OpenedDirectories.
 
  private:
-  // Throws if the directory's manifest was removed, or replaced by that of another run.
+  // Replaces a manifest that is missing or damaged. Throws if the directory has that of another run.
   void check_manifest(bool must_read_device) const;
 
   Manifest manifest_;

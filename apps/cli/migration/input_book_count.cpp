@@ -59,7 +59,7 @@ struct RecordSum {
 };
 
 RecordSum sum_stored_records(const storage::Directory& directory) {
-  const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+  const std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory);
   RecordSum sum;
   for (const std::string& name : list_record_files(directory)) {
     storage::PartReader reader(directory, name);

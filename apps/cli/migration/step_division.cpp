@@ -79,7 +79,7 @@ Evidence examine_directory(const storage::Directory& directory, Partition partit
 }
 
 bool stores_step_division(const storage::Directory& directory) try {
-  const RunIdentity identity = storage::read_manifest(directory).value_or(storage::Manifest()).identity;
+  const RunIdentity identity = storage::read_intact_manifest(directory).value_or(storage::Manifest()).identity;
   return std::ranges::count(identity, describe_step_division(false).first, &RunIdentity::value_type::first) != 0;
 } catch (const std::runtime_error&) {
   return false;

@@ -144,7 +144,7 @@ std::uint64_t hash_stored_events(const std::string& directory) try {
 
 // Returns an empty identity if the directory has no run, and nullopt if its run has lost its manifest.
 std::optional<RunIdentity> read_identity(const storage::Directory& directory) {
-  if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory))
+  if (std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory))
     return std::move(manifest->identity);
   if (const auto run = storage::read_version_1_run(directory)) {
     return make_identity(decode_version_1_identity(run->identity));
@@ -156,7 +156,7 @@ std::optional<RunIdentity> read_identity(const storage::Directory& directory) {
 
 std::optional<ResumedRun> read_resumed_run(const ReplayConfig& config) {
   return inspect_run(config, [](const storage::Directory& directory) -> std::optional<storage::Manifest> {
-    if (std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) return manifest;
+    if (std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory)) return manifest;
     const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
     if (!run) return std::nullopt;
     const RunParameters stored = decode_version_1_identity(run->identity);
@@ -168,7 +168,7 @@ std::optional<ResumedRun> infer_resumed_run(const ReplayConfig& config, const Ev
   if (!config.is_resumed) return std::nullopt;
   const OutputOptions options = make_loop_output_options(config, source);
   return inspect_run(config, [options](const storage::Directory& directory) -> std::optional<storage::Manifest> {
-    if (storage::read_manifest(directory)) return std::nullopt;
+    if (storage::read_intact_manifest(directory)) return std::nullopt;
     const std::optional<std::uint64_t> step_count = search_step_count(directory, options);
     if (!step_count) return std::nullopt;
     RunIdentity identity = options.identity;
@@ -214,7 +214,7 @@ DirectoryContent inspect_directory_content(const ReplayConfig& config) {
   inspect_output_directory(config, std::nullopt, [content, config](const storage::Directory& directory) {
     try {
       content->is_absent = !std::filesystem::exists(config.output_directory);
-      const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+      const std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory);
       content->has_run = manifest || storage::read_version_1_run(directory) || !list_stored_runs(directory).empty();
       content->has_event_set = DataSet::is_committed(config.get_event_set_directory());
       if (content->has_event_set) content->event_identity_hash = hash_stored_events(config.get_event_set_directory());
@@ -255,7 +255,7 @@ FingerprintAlias find_fingerprint_alias(const ReplayConfig& config, const EventS
 void check_finished_output(const ReplayConfig& config) {
   if (config.output_directory.empty()) return;
   inspect_output_directory(config, std::nullopt, [config](const storage::Directory& directory) {
-    const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+    const std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory);
     if (!manifest) return;
     const bool has_count =
         std::ranges::count(manifest->identity, kInputBookCountName, &RunIdentity::value_type::first) != 0;
@@ -284,7 +284,7 @@ void prepare_resumed_output(const ReplayConfig& config, const EventSource& sourc
                                   is_generated = has_generated_books(source),
                                   is_count_hidden =
                                       has_ambiguous_identity(source)](const storage::Directory& directory) {
-    const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+    const std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory);
     const auto old_run = manifest ? std::nullopt : storage::read_version_1_run(directory);
     const auto restored = manifest || old_run ? std::nullopt : restore_manifest(directory, options, config.step_count);
     RunIdentity stored = restored ? options.identity : manifest.value_or(storage::Manifest()).identity;

@@ -55,7 +55,7 @@ SavedOutput loop::open_saved_output(std::vector<storage::Directory> directories,
   RANKSCAN_ASSERT(run && run->checkpoint);
   Snapshot snapshot = decode_checkpoint_state(run->checkpoint->step, std::exchange(run->checkpoint->state, {}));
   detail::SavedOutputState state{std::move(directories), std::move(*run), std::move(snapshot)};
-  if (state.run.is_finished) state.local_output = find_local_output(state.directories, state.run.manifest);
+  if (state.run.is_finished) state.local_output = find_local_output(state.directories, state.run);
   return SavedOutput(std::make_shared<const detail::SavedOutputState>(std::move(state)));
 }
 

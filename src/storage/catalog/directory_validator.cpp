@@ -56,16 +56,6 @@ RunStart find_start_of_blocks(const Directory& directory, const std::vector<std:
   return {};
 }
 
-// Renames the manifest if it is that of `run_id`. The new name is chosen before the manifest is read, so a concurrent
-// job that replaces the manifest after that read has taken the same name, and the rename fails.
-void retire_manifest(const Directory& directory, std::uint64_t run_id) {
-  const std::string first_name = fmt::format("{}.{:016x}", kManifestName, run_id);
-  std::string name = first_name;
-  for (int index = 1; directory.read_status(name); ++index) name = fmt::format("{}.{}", first_name, index);
-  const std::optional<Manifest> manifest = read_manifest(directory);
-  if (manifest && manifest->get_start().run_id == run_id) directory.rename_exclusively(kManifestName, name);
-}
-
 }  // namespace
 
 struct DirectoryValidator::LeaderReport {
@@ -156,6 +146,12 @@ OpenedDirectories DirectoryValidator::open_directories(std::uint32_t copy_count)
       .layout = find_layout(reports, copy_count)};
   is_directory_shared_ = result.layout.get_nodes()[result.layout.find_node(rank)].is_shared;
   update_manifests(reports, result.layout);
+  result.make_manifest = [manifest = manifest_, start = run_start_, launch = launch_] {
+    Manifest copy = *manifest;
+    copy.set_start(start);
+    copy.launch_ids = {launch.id, launch.job_id != 0 ? launch.job_id : launch.id};
+    return copy;
+  };
   return result;
 }
 
@@ -185,8 +181,9 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
     }
   }
   try {
-    const std::optional<Manifest> manifest = read_manifest(directory);
+    const std::optional<Manifest> manifest = read_intact_manifest(directory);
     if (!manifest) {
+      if (std::ranges::count(names, kManifestName) != 0) report.has_run = 1;
       inspection.has_unproven_files =
           expected.has_program_identity() && !check_files_belong_to_run(directory, names, expected);
       report.run_start = find_start_of_blocks(directory, names, expected.run_id);
@@ -284,8 +281,18 @@ std::optional<RunStart> DirectoryValidator::select_stored_run(const std::vector<
   }
   const auto is_refused = [](const LeaderReport& report) { return report.has_run != 0 && report.is_resumed == 0; };
   if (std::ranges::any_of(reports, is_refused) || !manifest_->has_program_identity()) return std::nullopt;
+  // Of several attempts, one whose id covers the whole identity, and then the one that has most likely saved the most.
+  std::map<RunStart::BlockKey, std::tuple<bool, std::uint64_t, std::size_t>> merits;
   for (const LeaderReport& report : reports) {
-    if (report.directory_key != 0) return report.run_start;
+    if (report.directory_key == 0) continue;
+    auto& [has_whole_identity, checkpoint_step, directory_count] = merits[report.run_start.get_block_key()];
+    has_whole_identity = report.run_start.run_id == manifest_->run_id;
+    checkpoint_step = std::max(checkpoint_step, report.checkpoint_step);
+    ++directory_count;
+  }
+  const auto best = std::ranges::max_element(merits, {}, [](const auto& entry) { return entry.second; });
+  for (const LeaderReport& report : reports) {
+    if (report.directory_key != 0 && report.run_start.get_block_key() == best->first) return report.run_start;
   }
   return std::nullopt;
 }
@@ -296,7 +303,9 @@ bool DirectoryValidator::is_known_run(const LeaderReport& report, std::optional<
 }
 
 bool DirectoryValidator::must_supersede(const LeaderReport& report, std::optional<RunStart> start) const {
-  return !manifest_->has_program_identity() && report.directory_key != 0 && !is_known_run(report, start);
+  if (report.directory_key == 0) return false;
+  if (!manifest_->has_program_identity()) return !is_known_run(report, start);
+  return start && report.run_start.get_block_key() != start->get_block_key();
 }
 
 // Throws unless this rank's directory is empty, or belongs to the run `start`.
@@ -304,7 +313,9 @@ void DirectoryValidator::check_directory(const Inspection& inspection, std::opti
                                          bool may_supersede) const {
   const LeaderReport& report = inspection.report;
   const bool has_manifest = report.directory_key != 0;
-  if (report.has_run != 0 && !is_known_run(report, start) && !is_resumed_) {
+  // Copies refill a directory that is removed while the job runs.
+  const bool has_lost_manifest = start && !has_manifest && inspection.refusal.empty();
+  if (report.has_run != 0 && !is_known_run(report, start) && !has_lost_manifest && !is_resumed_) {
     throw std::runtime_error(fmt::format(
         "{} already holds a run; continue it with the resume option (--resume), or choose another output directory",
         directory_->get_path()));
@@ -324,20 +335,22 @@ void DirectoryValidator::check_directory(const Inspection& inspection, std::opti
 // Collective. The files of the earlier run stay, and its manifest gets another name.
 void DirectoryValidator::supersede_earlier_runs(Findings& findings) const {
   bool has_earlier_run = false;
-  std::optional<std::uint64_t> own_run_id;
+  std::optional<RunStart> own_start;
   for (LeaderReport& report : findings.reports) {
     if (!must_supersede(report, findings.run_start)) continue;
-    if (report.rank == io_.group.get_rank()) own_run_id = report.run_start.run_id;
-    if (own_run_id && !has_earlier_run) {
-      print_diagnostic(fmt::format("warning: recomputing the run in {}, because a resume needs an output identity",
-                                   directory_->get_path()));
+    if (report.rank == io_.group.get_rank()) own_start = report.run_start;
+    if (own_start && !has_earlier_run) {
+      print_diagnostic(fmt::format("warning: recomputing the run in {}, because {}", directory_->get_path(),
+                                   manifest_->has_program_identity()
+                                       ? "other hosts have started it again with another host count or release"
+                                       : "a resume needs an output identity"));
     }
     has_earlier_run = true;
     report.directory_key = 0;
   }
   if (!has_earlier_run) return;
-  io_.run_task([directory = directory_, own_run_id] {
-    if (own_run_id) retire_manifest(*directory, *own_run_id);
+  io_.run_task([directory = directory_, own_start] {
+    if (own_start) retire_manifest(*directory, *own_start);
   });
 }
 

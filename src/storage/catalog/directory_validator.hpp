@@ -28,6 +28,7 @@ struct OpenedDirectories {
   std::uint64_t checkpoint_step = 0;  // The latest in any directory, including snapshots.
   Version1Parts version_1_parts;      // Of this rank's directory.
   StorageLayout layout;
+  std::function<Manifest()> make_manifest{};  // Thread-safe. For a directory that loses its own; on its leader.
 };
 
 // Without a manifest, only the files themselves tell whose directory it is. Throws if one of `names` is another run's.
@@ -45,6 +46,7 @@ class DirectoryValidator {
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
+  // With one, the job continues one of the attempts that the directories have, which supersedes the others.
   OpenedDirectories open_directories(std::uint32_t copy_count);
 
  private:

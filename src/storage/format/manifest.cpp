@@ -136,6 +136,29 @@ class MetadataCheck : public nlohmann::detail::json_sax_acceptor<Json> {
   int depth_ = 0;
 };
 
+// One damaged region leaves the first or the last member. A truncation or a lost write-back may leave neither.
+bool is_remainder_of_manifest(std::string_view text) {
+  const std::string header = fmt::format("{{\n  \"format\": \"{}\"", kFormatName);
+  return text.starts_with(header) || header.starts_with(text.substr(0, text.find('\0'))) ||
+         text.find("\n  \"directory_id\": \"") != std::string_view::npos;
+}
+
+bool has_damaged_manifest(const Directory& directory) try {
+  std::ignore = read_manifest(directory);
+  return false;
+} catch (const DamagedManifest&) {
+  return true;
+}
+
+// The new name is chosen before `is_selected` reads the manifest, so a concurrent job that replaces the manifest after
+// that read has taken the same name, and the rename fails.
+void rename_manifest(const Directory& directory, std::string_view suffix, const std::function<bool()>& is_selected) {
+  const std::string first_name = fmt::format("{}.{}", kManifestName, suffix);
+  std::string name = first_name;
+  for (int index = 1; directory.read_status(name); ++index) name = fmt::format("{}.{}", first_name, index);
+  if (is_selected()) directory.rename_exclusively(kManifestName, name);
+}
+
 }  // namespace
 
 std::uint64_t hash_identity(const RunIdentity& identity) {
@@ -268,9 +291,8 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
                                          format_id(found.run_id), format_id(expected.run_id)));
   }
   if (found.group_host_count != expected.group_host_count) {
-    throw std::runtime_error(
-        fmt::format("{} belongs to another run: another job started it, and its group_host_count is {}, not {}", origin,
-                    found.group_host_count, expected.group_host_count));
+    throw std::runtime_error(fmt::format("{} belongs to another attempt at the run: its group_host_count is {}, not {}",
+                                         origin, found.group_host_count, expected.group_host_count));
   }
   if (found.origin_id != expected.origin_id && !run.has_program_identity()) {
     throw std::runtime_error(fmt::format(
@@ -309,18 +331,23 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
 Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin) {
   const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
   const Json object = parse_json(text, kMaxJsonDepth + 1);
-  if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName)) {
-    throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
-  }
-  if (object.contains("version") && object["version"].is_number() &&
-      (object["version"] < kMinManifestVersion || object["version"] > kManifestVersion)) {
+  const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());
+  const bool is_intact =
+      !object.is_discarded() && text.substr(trailer_offset) == format_trailer(text.substr(0, trailer_offset));
+  const bool has_other_version = object.contains("version") && object["version"].is_number() &&
+                                 (object["version"] < kMinManifestVersion || object["version"] > kManifestVersion);
+  // Another version may have no such checksum.
+  if (!is_intact && is_remainder_of_manifest(text) && (!has_other_version || object.contains("checksum")))
+    throw DamagedManifest(fmt::format("{} is truncated or corrupt; resume the run to replace it", origin));
+  if (object.contains("format") && object["format"] == kFormatName && has_other_version) {
     throw std::runtime_error(fmt::format("{} has format version {}, and this program reads 2 to {}", origin,
                                          object["version"].dump(), kManifestVersion));
   }
-  const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());
-  if (object.is_discarded() || text.substr(trailer_offset) != format_trailer(text.substr(0, trailer_offset))) {
+  if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName))
+    throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
+  // Nothing shows that it is not another program's file.
+  if (!is_intact)
     throw std::runtime_error(fmt::format("{} is truncated or corrupt. Delete it and resume the run", origin));
-  }
   try {
     return parse_fields(object);
   } catch (const std::exception& error) {
@@ -334,9 +361,24 @@ std::optional<Manifest> read_manifest(const Directory& directory) {
   return decode_manifest(*content, directory.get_path(kManifestName));
 }
 
+std::optional<Manifest> read_intact_manifest(const Directory& directory) try {
+  return read_manifest(directory);
+} catch (const DamagedManifest&) {
+  return std::nullopt;
+}
+
+void retire_manifest(const Directory& directory, RunStart start) {
+  rename_manifest(directory, format_id(start.run_id), [&] {
+    const std::optional<Manifest> manifest = read_manifest(directory);
+    return manifest && manifest->get_start().get_block_key() == start.get_block_key();
+  });
+}
+
 void publish_manifest(const Directory& directory, Manifest manifest) {
   manifest.directory_id = generate_random_id();
   directory.create();
+  if (has_damaged_manifest(directory))
+    rename_manifest(directory, "damaged", [&] { return has_damaged_manifest(directory); });
   directory.publish_file(kManifestName, encode_manifest(manifest));
 }
 
@@ -346,7 +388,7 @@ bool has_outdated_metadata(const Manifest& stored, const std::string& metadata) 
 }
 
 void update_manifest(const Directory& directory, const std::string& metadata, std::uint64_t metadata_version) try {
-  std::optional<Manifest> manifest = read_manifest(directory);
+  std::optional<Manifest> manifest = read_intact_manifest(directory);
   if (!manifest) return;
   const bool is_outdated = has_outdated_metadata(*manifest, metadata);
   if (!is_outdated && manifest->metadata_version >= metadata_version && !manifest->is_before_version_4) return;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,16 @@ struct RunStart {
   std::uint64_t origin_id = 0;
   std::uint64_t group_host_count = 0;
   std::uint64_t has_earlier_format = 0;  // 1 if release 0.3 or an earlier one has started the run.
+
+  // Attempts that have started on separate disks can differ in it. Each then ignores the blocks of the other.
+  using BlockKey = std::pair<std::uint64_t, std::uint64_t>;
+  [[nodiscard]] BlockKey get_block_key() const noexcept { return {run_id, group_host_count}; }
+};
+
+// The file shows that it was a manifest, but is not intact.
+class DamagedManifest : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 struct Manifest {
@@ -100,7 +111,12 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
 [[nodiscard]] Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin);
 
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
-// Creates the directory and, unless it has one, its manifest, with a new directory_id.
+// The same, but a damaged manifest counts as missing.
+[[nodiscard]] std::optional<Manifest> read_intact_manifest(const Directory& directory);
+// Renames the manifest to manifest.json.RUN_ID, if it has the block key of `start`.
+void retire_manifest(const Directory& directory, RunStart start);
+// Creates the directory and, unless it has an intact one, its manifest, with a new directory_id. A damaged one is
+// renamed to manifest.json.damaged.
 void publish_manifest(const Directory& directory, Manifest manifest);
 // Throws std::invalid_argument unless a manifest can store `metadata`.
 void check_metadata(const std::string& metadata);

@@ -281,16 +281,18 @@ TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheSte
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
-using KnownIssueChangedInput = ChangedInput;
-
-// See journal/bugs/storage/two-run-ids-after-an-upgrade.md.
-TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain) {
+TEST_F(ChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain) {
   const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
   run_replay(generated, {"--output", get_path("output")});
   std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("other"));
-  const ProcessResult result = resume_on_two_hosts(generated, "other").back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "belongs to another run: its run_id is");
+  const std::string expected = run_rankscan("records", {get_path("output")}).standard_output;
+  EXPECT_EQ(run_rankscan("records", {get_path("other"), get_path("output")}).standard_output, expected);
+  for (const ProcessResult& result : resume_on_two_hosts(generated, "other"))
+    ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_rankscan("records", {get_path("other")}).standard_output, expected);
 }
+
+using KnownIssueChangedInput = ChangedInput;
 
 // See journal/bugs/night/resumed-generated-input.md.
 TEST_F(KnownIssueChangedInput, HostsWithSharesOfTheShardsResumeAShortEarlierRunWithOpeningBooks) {

@@ -37,8 +37,7 @@ ReadResult read_local_ranges(const Disks& disks) {
       }
     }
   }
-  storage::LocalOutput output =
-      find_local_output(directories, storage::read_saved_run(directories).value().manifest).value();
+  storage::LocalOutput output = find_local_output(directories, storage::read_saved_run(directories).value()).value();
   for (const StoredOutputRange& stored : divide_committed_output(output.commit_record, 0, UINT64_MAX, output.steps)) {
     const OutputRange& range = result.ranges.emplace_back(stored.range);
     const auto is_local = [&](std::uint32_t partition) {

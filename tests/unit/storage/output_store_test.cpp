@@ -149,10 +149,6 @@ TEST_F(OutputStoreTest, AChangedByteInAnyFileIsDetectedOrHarmlessAndAResumeRepai
       }
       damaged.resume = true;
       if (detected_count % 2 == 0) damaged.hosts = {0, 1};
-      if (path.ends_with("manifest.json")) {
-        EXPECT_THAT(ModelJob(damaged).run().message(), HasSubstr("Delete it and resume"));
-        damaged.disks[0]->remove_file(path);
-      }
       ASSERT_TRUE(ModelJob(damaged).run().ok());
       EXPECT_EQ(check_saved_output(lose_power(damaged)), kModelStepCount);
     }

@@ -114,13 +114,21 @@ TEST_F(Replication, ARunKeepsItsGroupsOnOtherHostsAndWithoutItsManifests) {
   expect_committed_output(config);
 }
 
-TEST_F(Replication, ADirectoryOfAStartWithOtherGroupsIsRefused) {
+TEST_F(Replication, ADirectoryOfAStartWithOtherGroupsKeepsItsFilesAndJoinsTheRun) {
   ModelJobConfig other = lose_power(config);
   other.has_partition_groups = true;
   ASSERT_EQ(ModelJob(other).run().message(), "");
   ASSERT_EQ(ModelJob(config).run().message(), "");
   config.disks[2] = other.disks[2];
-  EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("its group_host_count is 3, not 0"));
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+  auto earlier_files = config.disks[2]->read_files();
+  earlier_files.erase("/data/output/manifest.json");
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::Each(0));
+  expect_committed_output(config);
+  EXPECT_TRUE(std::ranges::includes(config.disks[2]->read_files(), earlier_files));
+  EXPECT_EQ(check_saved_output(other), kModelStepCount);
 }
 
 TEST_F(Replication, CheckpointsWithoutAFaultNeedNoPause) {

@@ -170,11 +170,11 @@ TEST_F(SavedOutput, AResumeSucceedsAfterAFailedWritebackAndDoesNotCountItsOutput
   expect_complete_output();
 }
 
-TEST_F(SavedOutput, AManifestThatTheDeviceCorruptsDuringTheJobFailsIt) {
+TEST_F(SavedOutput, AManifestThatTheDeviceCorruptsDuringTheJobIsWrittenAgain) {
   ModelJob job(config);
   inject_after_checkpoint(job, [&] { disk->corrupt_device("/data/output/manifest.json", 100); });
-  EXPECT_THAT(job.run().message(), testing::HasSubstr("manifest.json is truncated or corrupt"));
-  disk->remove_file("/data/output/manifest.json");
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
   expect_complete_output();
 }
 
