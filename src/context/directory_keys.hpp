@@ -48,6 +48,7 @@ class DirectoryKeys {
     return restore_count_ == 0 && get_use_counts().contains(hash_name(member_hash, name));
   }
 
+  [[nodiscard]] bool is_in_scope() const { return current_scope != nullptr && current_scope->keys_ == this; }
   // True if an earlier attempt may have allocated this thread's next keys.
   [[nodiscard]] bool is_in_repetition() const { return is_in_scope() && current_scope->is_repetition_; }
 
@@ -80,7 +81,6 @@ class DirectoryKeys {
   }
 
  private:
-  [[nodiscard]] bool is_in_scope() const { return current_scope != nullptr && current_scope->keys_ == this; }
   std::map<std::uint64_t, std::uint64_t>& get_use_counts() {
     return is_in_scope() ? current_scope->use_counts_ : use_counts_;
   }

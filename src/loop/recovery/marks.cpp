@@ -29,6 +29,16 @@ std::uint64_t hash_mark(Communicator& job, std::size_t state_size) {
   return state_size == 0 ? job.get_recovery_count() : detail::get_loop_state(job).position.get_state_hash();
 }
 
+detail::DirectoryKeys& get_marked_keys(detail::LoopState& state) {
+  if (!state.is_subgroup) return *state.history->directory_keys;
+  if (!state.marked_calls) {
+    const std::uint64_t key = state.allocate_call_key("subgroup with marks");
+    state.marked_calls = std::make_shared<detail::LoopState::MarkedCalls>();
+    state.marked_calls->subgroup_key = key;
+  }
+  return state.marked_calls->keys;
+}
+
 }  // namespace
 
 void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state, std::string_view type) {
@@ -94,7 +104,7 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state, 
   position.restore_mark(std::move(mark), std::string(type));
   loop::get_result_log(communicator) = loop::ResultLog();
   loop::get_result_log(communicator).set_finished_block_count(summary.finished_block_count);
-  if (!loop_state.is_subgroup) loop_state.history->directory_keys->restore_mark(hash_mark(communicator, state.size()));
+  get_marked_keys(loop_state).restore_mark(hash_mark(communicator, state.size()));
 }
 
 void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state, std::string_view type) {
@@ -114,7 +124,7 @@ void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state
                             format_type(type), format_type(loop_state.position.get_state_type())));
   }
   loop_state.position.set_mark(state);
-  if (!loop_state.is_subgroup) loop_state.history->directory_keys->set_mark(hash_mark(communicator, state.size()));
+  get_marked_keys(loop_state).set_mark(hash_mark(communicator, state.size()));
 }
 
 }  // namespace rankscan

@@ -53,6 +53,10 @@ TEST_F(DataSetOrigin, AJobWhoseRanksHaveAllRestartedAcceptsItsLaterSet) {
   EXPECT_FALSE(std::filesystem::exists(get_directory(0)));
 }
 
+TEST_F(DataSetOrigin, ASubgroupThatReturnsToItsMarkGetsItsOwnSet) {
+  run_scenario("set after a subgroup's mark", "-n 2");
+}
+
 TEST_F(DataSetOrigin, AJobRefusesTheSetOfItsEarlierCall) {
   EXPECT_THAT(run_scenario("two sets", "-n 2", 1), HasSubstr("already has the data set"));
 }

@@ -232,6 +232,21 @@ void write_temporary_sets(Communicator& job) {
   check_value(set, 7);
 }
 
+// The second subgroup has the same members and marks, but must not get the first one's set.
+void repeat_set_after_mark_of_subgroup(Communicator& job) {
+  for (const std::int64_t value : {1, 2}) {
+    Communicator subgroup = job.split(0, job.rank()).value();
+    DataSetOptions options = make_options("write");
+    options.replaces_other_set = value == 2;
+    std::int64_t mark = 0;
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      if (attempt > 0) subgroup.recover().throw_if_failed();
+      restore_mark(subgroup, mark);
+      check_value(write_value(subgroup, value, options), value);
+    }
+  }
+}
+
 }  // namespace
 
 int main() try {
@@ -248,6 +263,7 @@ int main() try {
       {"two sets", &write_two_sets},
       {"two opened sets", &open_two_sets},
       {"marks of a subgroup", &run_stages_under_marks_of_subgroup},
+      {"set after a subgroup's mark", &repeat_set_after_mark_of_subgroup},
       {"last removal", &remove_last_set},
       {"subgroups in a stage", &repeat_stage_with_subgroups}};
   Communicator job = Communicator::connect();
