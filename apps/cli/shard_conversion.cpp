@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -13,6 +14,7 @@
 #include "cli/input_identity.hpp"
 #include "cli/replay_extensions.hpp"
 #include "cli/worker_job.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "replay/event_source.hpp"
 #include "replay/ingest/ingest.hpp"
 #include "replay/ingest/local_ingest.hpp"
@@ -37,11 +39,13 @@ struct WorkerOptions {
   std::vector<std::byte> input;
   ShardOptions shards;
   std::string scratch_directory;
-  std::string notice_path;  // Of the NoticeChannel, or empty if the job has one launcher.
-  std::string result_path;  // For write_result.
+  std::string notice_path;             // Of the NoticeChannel, or empty if the job has one launcher.
+  std::string result_path;             // For write_result.
+  bool has_uncommitted_files = false;  // At the launcher's start.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.input, self.shards, self.scratch_directory, self.notice_path, self.result_path);
+    return std::tie(self.input, self.shards, self.scratch_directory, self.notice_path, self.result_path,
+                    self.has_uncommitted_files);
   }
 };
 
@@ -73,9 +77,19 @@ fs::path lock_directory(const std::string& directory) {
   throw_not_empty(directory);
 }
 
+// Collective, and a stage. Any other shards that the hosts have are refused.
+bool agree_on_incomplete_commit(Communicator& communicator, bool has_uncommitted_files) {
+  const auto reduce_flags = [&] {
+    std::array flags{has_uncommitted_files ? 1 : 0};
+    communicator.all_reduce(flags, flags, make_max_operator<int>()).throw_if_failed();
+    return std::vector<std::byte>(flags[0]);
+  };
+  return !run_stage(communicator, {.stage = "start", .is_relocatable = true}, reduce_flags).empty();
+}
+
 replay::IngestedInput write_shards(Communicator& communicator, const replay::TradeInput& input,
                                    const ShardOptions& shards, const fs::path& scratch_directory,
-                                   std::function<void()> on_copies_compared = {}) {
+                                   std::function<void()> on_copies_compared = {}, bool completes_commit = false) {
   replay::IngestOptions options{.input = input,
                                 .directory = shards.directory,
                                 .scratch_directory = scratch_directory,
@@ -83,6 +97,7 @@ replay::IngestedInput write_shards(Communicator& communicator, const replay::Tra
                                 .copy_count = shards.copy_count,
                                 .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
   options.on_copies_compared = std::move(on_copies_compared);
+  options.completes_commit = completes_commit;
   options.has_given_step_count = shards.step_count != 0;
   if (options.has_given_step_count)
     options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
@@ -170,7 +185,8 @@ int run_worker(const std::string& options_path) {
         std::bind_front(&replay::NoticeChannel::on_copies_compared, &channel.emplace(options.notice_path));
   }
   const replay::IngestedInput shards =
-      write_shards(communicator, input, options.shards, options.scratch_directory, on_copies_compared);
+      write_shards(communicator, input, options.shards, options.scratch_directory, on_copies_compared,
+                   agree_on_incomplete_commit(communicator, options.has_uncommitted_files));
   if (channel && !shards.file_versions.empty())
     compare_remaining_copies(communicator, input, shards.file_versions, *channel);
   write_result(options.result_path, format_result(shards));
@@ -209,8 +225,9 @@ replay::EventTotals convert_to_shards(const replay::TradeInput& input, const Sha
 int launch_conversion(const replay::TradeInput& input, const ShardOptions& options, job::LaunchOptions launch) {
   // Another host or an earlier launcher of this conversion may have written files. The job refuses another job's set.
   const auto is_set_file = [](const fs::path& path) { return DataSet::is_file_name(path.filename()); };
-  if (!std::ranges::all_of(list_entries(options.directory), is_set_file) ||
-      (launch.node_count == 0 && DataSet::is_committed(options.directory)))
+  const std::vector<fs::path> entries = list_entries(options.directory);
+  const bool is_committed = DataSet::is_committed(options.directory);
+  if (!std::ranges::all_of(entries, is_set_file) || (launch.node_count == 0 && is_committed))
     throw_not_empty(options.directory);
   const replay::ResolvedInput resolved(input);
   const replay::WorkDirectory work_directory;
@@ -225,7 +242,8 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
     extensions.notices = make_notice_handlers(notice_path, resolved.get_input(), get_io_timeout());
   }
   file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
-                                               work_directory.get_path() / "scratch", notice_path, result_path}));
+                                               work_directory.get_path() / "scratch", notice_path, result_path,
+                                               !entries.empty() && !is_committed}));
   launch.rank_count = launch.get_host_count();
   launch.identity = make_job_identity(resolved.get_input(), options);
   launch.may_reuse_identity = false;  // It does not cover the contents of the files.

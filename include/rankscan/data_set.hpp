@@ -27,8 +27,8 @@ class DataSetState;
 
 inline constexpr std::uint64_t kMaxDataSetPartitionCount = std::uint64_t{1} << 20U;
 
-// The directory's path, the callbacks and thread_count may differ between hosts. `resume` and `replaces_other_set` take
-// effect if all hosts set them. The rest is equal on all ranks.
+// The directory's path, the callbacks and thread_count may differ between hosts. `resume` takes effect if all hosts set
+// it, and `replaces_other_set` if all do that have the other set. The rest is equal on all ranks.
 struct DataSetOptions : TaskOptions {
   std::filesystem::path directory{};  // On a shared file system or on each host's own disk.
   std::uint64_t step_count = 1;

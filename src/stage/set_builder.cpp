@@ -170,7 +170,12 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
                                  std::span<const input::SetRecord> own_records, bool is_new) {
   const std::uint64_t key = state_.get_options().key;
   const bool is_resumed = std::ranges::all_of(reports, &DirectoryReport::is_resumed);
-  const bool replaces_other_set = std::ranges::all_of(reports, &DirectoryReport::replaces_other_set);
+  std::set<std::uint64_t> protected_ids;  // The origins of the sets that some host has, and does not replace.
+  for (const DirectoryReport& report : reports) {
+    for (const RecordSummary& summary : report.records) {
+      if (!report.replaces_other_set) protected_ids.insert(summary.origin_id);
+    }
+  }
   const auto found_report = std::ranges::find(reports, true, &DirectoryReport::has_origin);
   const DirectoryReport& first_report = found_report != reports.end() ? *found_report : reports.front();
   std::vector<std::vector<RecordSummary>> summaries;
@@ -208,7 +213,8 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   for (std::size_t host = 0; host < summaries.size(); ++host) {
     for (const RecordSummary& summary : summaries[host]) {
       if (summary.origin_id == origin_id || is_resumable(summary)) continue;
-      if (replaces_other_set || summary.status == input::SetStatus::kRemoved || (summary.key == key && is_resumed)) {
+      if (!protected_ids.contains(summary.origin_id) || summary.status == input::SetStatus::kRemoved ||
+          (summary.key == key && is_resumed)) {
         replaced_ids.insert(summary.origin_id);
         std::ranges::copy(summary.replaced_origin_ids, std::back_inserter(inherited_ids));
         replaces_own_key = replaces_own_key || summary.key == key;
@@ -225,7 +231,7 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
       }
     }
   }
-  if (replaces_own_key && is_resumed && definition_.identity.empty() && !replaces_other_set && is_new && !record &&
+  if (replaces_own_key && is_resumed && definition_.identity.empty() && !protected_ids.empty() && is_new && !record &&
       context.layout->own_index == 0) {
     print_diagnostic(
         fmt::format("warning: writing the data set in {} again, because a resume needs an identity", path));

@@ -101,6 +101,7 @@ void repair_events(Communicator& communicator, const IngestOptions& options, con
                     "since their conversion",
                     options.directory.native()));
   }
+  open_distributed_inputs(stages, plan);
   const ReconciledInput input(stages, plan);
   const Partition partition{input.get_description().summary.event_count, events.get_step_count(),
                             events.get_partition_count()};
@@ -162,6 +163,7 @@ std::optional<IngestedInput> run_stages(Communicator& communicator, const Ingest
       return std::nullopt;
     stages.load_checkpoints();
   }
+  open_distributed_inputs(stages, plan);
   const ReconciledInput input(stages, plan);
   return add_file_versions(write_events(stages, make_pack_stage(input), input.get_description(),
                                         std::bind_front(pack_block, std::cref(input))));

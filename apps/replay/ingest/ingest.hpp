@@ -36,6 +36,8 @@ struct IngestOptions {
   // Whether an earlier job may have left events or checkpoints. All files are then hashed first, to find those. Equal
   // on all ranks. Otherwise such events are refused or replaced.
   bool resumes = false;
+  // An earlier job may have committed these events on only some hosts. Their intact cells are then kept.
+  bool completes_commit = false;
   // With `resumes`: the hash_event_identity of a stored run's events in `directory`. Only the step loop can tell
   // whether other files continue that run, so their events go to `temporary_directory`.
   std::optional<std::uint64_t> kept_identity_hash{};

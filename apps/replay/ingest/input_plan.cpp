@@ -11,7 +11,9 @@
 #include "replay/hash.hpp"
 #include "replay/ingest/stored_source.hpp"
 #include "replay/input/book_name.hpp"
+#include "replay/input/event_set_reader.hpp"
 #include "replay/input/text.hpp"
+#include "replay/migration/shard_import.hpp"
 #include "system/diagnostic.hpp"
 #include "system/io_deadline.hpp"
 #include "system/path_operations.hpp"
@@ -36,6 +38,7 @@ struct FileSurvey {
   FileDescription description;
   std::string stored_description;
   FileVersion version;  // Its first range is the head.
+  DirectoryKind directory_kind = DirectoryKind::kNone;
 
   // The scan hashes the ranges of a divided file, and the header of a stored one has a hash of its contents.
   [[nodiscard]] bool needs_whole_hash() const noexcept {
@@ -46,7 +49,7 @@ struct FileSurvey {
   }
   static auto get_fields(auto& self) {
     return std::tie(self.error, self.kind, self.is_divisible, self.path_id, self.description, self.stored_description,
-                    self.version);
+                    self.version, self.directory_kind);
   }
 };
 
@@ -58,6 +61,36 @@ struct ScannedRange {
 };
 
 std::uint64_t hash_text(std::string_view text) { return hash_bytes(std::as_bytes(std::span(text))); }
+
+DirectoryKind read_directory_kind(const fs::path& path) {
+  if (!fs::exists(get_manifest_path(path))) return DirectoryKind::kDataSet;
+  return read_manifest_file(get_manifest_path(path), path).host_count > 1 ? DirectoryKind::kLegacyShare
+                                                                          : DirectoryKind::kNone;
+}
+
+IngestedInput import_legacy_shares(StageRunner& stages, const fs::path& path) {
+  const IngestOptions& ingest = stages.get_options();
+  DataSetOptions options{{.is_stop_requested = ingest.is_stop_requested, .on_progress = ingest.on_progress}};
+  options.directory = ingest.scratch_directory / "stage-0";  // StageRunner counts from 1.
+  options.copy_count = ingest.copy_count;
+  return import_shards(stages.get_communicator(), path, read_manifest_file(get_manifest_path(path), path),
+                       std::move(options), true);
+}
+
+IngestedInput open_shards(StageRunner& stages, const PlannedFile& file) {
+  std::optional<DataSet> events = open_data_set(stages.get_communicator(), file.input.path,
+                                                {.waits_for_partitions = true,
+                                                 .stage = "open shards",
+                                                 .is_stop_requested = stages.get_options().is_stop_requested});
+  if (!events) throw_incomplete_shards(file.input.path);
+  auto input = std::make_shared<const IngestedInput>(describe_event_set(std::move(*events)));
+  const EventSetReader reader(input);
+  if (hash_text(encode_input_description({reader.get_summary(), reader.read_metadata()})) !=
+      file.stored->description_hash) {
+    throw_changed_file(file.input.path);
+  }
+  return *input;
+}
 
 class InputPlanner {
  public:
@@ -130,6 +163,7 @@ class InputPlanner {
     file.may_be_empty = has_success_marker(file.path);
     if (is_directory(read_path_status(file.get_data_path()))) {
       read_header(file, survey);
+      if (survey.error.empty() && !stages_.has_one_host()) survey.directory_kind = read_directory_kind(file.path);
       return survey;
     }
     survey.version.ranges.push_back(identify_range(file, [&] {
@@ -220,12 +254,13 @@ class InputPlanner {
     file.description = std::move(survey.description);
     file.version = std::move(survey.version);
     file.ranges.emplace_back();
-    if (is_stored) add_stored_description(survey.stored_description, file);
+    if (is_stored) add_stored_description(survey.stored_description, survey.directory_kind, file);
     plan_.estimated_row_count += file.estimated_row_count;
   }
 
-  void add_stored_description(std::string_view text, PlannedFile& file) {
+  void add_stored_description(std::string_view text, DirectoryKind directory_kind, PlannedFile& file) {
     StoredFile stored{decode_input_description(text), hash_text(text)};
+    stored.directory_kind = directory_kind;
     InputMetadata& metadata = stored.description.metadata;
     file.ranges[0].end = file.estimated_row_count = stored.description.summary.event_count;
     file.description.key_names = metadata.key_column_names;
@@ -317,6 +352,17 @@ RunIdentity InputPlan::make_identity(const TradeInput& input) const {
 InputPlan plan_input(StageRunner& stages, ContentHashing hashing) {
   check_schema(stages.get_options().input.schema);
   return InputPlanner(stages, hashing).make_plan();
+}
+
+void open_distributed_inputs(StageRunner& stages, InputPlan& plan) {
+  for (PlannedFile& file : plan.files) {
+    if (!file.stored || file.stored->directory_kind == DirectoryKind::kNone) continue;
+    StoredFile stored = *file.stored;
+    stored.events = std::make_shared<const IngestedInput>(stored.directory_kind == DirectoryKind::kDataSet
+                                                              ? open_shards(stages, file)
+                                                              : import_legacy_shares(stages, file.input.path));
+    file.stored = std::make_shared<const StoredFile>(std::move(stored));
+  }
 }
 
 InputFile make_input_file(const TradeInput& input, std::size_t path_index) {

@@ -14,11 +14,16 @@
 
 namespace rankscan::replay {
 
+// Of a directory of shards that no single host needs to have in full.
+enum class DirectoryKind : std::uint8_t { kNone, kDataSet, kLegacyShare };
+
 struct StoredFile {
   InputDescription description;  // Its metadata has the names that the schema makes of the stored ones.
   std::uint64_t description_hash = 0;
   std::vector<std::size_t> kept_indices{};  // The index in the input of each of its kept columns.
   std::size_t kept_column_count = 0;        // Of the input up to this file.
+  DirectoryKind directory_kind = DirectoryKind::kNone;
+  std::shared_ptr<const IngestedInput> events{};  // Set by open_distributed_inputs. Any host can read them.
 };
 
 struct PlannedFile {
@@ -58,6 +63,9 @@ struct InputPlan {
 
 // Throws InputError for a list of files that is invalid as a whole.
 [[nodiscard]] InputPlan plan_input(StageRunner& stages, ContentHashing hashing);
+
+// Collective. It precedes the parse of a plan of several hosts, and waits for those that have the only copy of a shard.
+void open_distributed_inputs(StageRunner& stages, InputPlan& plan);
 
 [[nodiscard]] InputFile make_input_file(const TradeInput& input, std::size_t path_index);
 // Whether this host may read its copy; if not, errno has the cause. A job of one host must not wait for a missing file,

@@ -6,18 +6,18 @@
 
 #include "replay/hash.hpp"
 #include "replay/ingest/stored_source.hpp"
+#include "replay/input/event_set_reader.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-void read_stored_rows(const StoredFile& stored, StoredSource& source, const FileRange& range,
-                      const RowBatchSink& sink) {
+void read_stored_rows(const StoredFile& stored, EventReader& reader, const FileRange& range, const RowBatchSink& sink) {
   std::vector<std::string> book_names = stored.description.metadata.book_names;
   std::vector<Currency> currencies(book_names.size());  // By book. A cancellation is compared with them.
   std::ranges::transform(stored.description.metadata.books, currencies.begin(),
                          [](const BookMetadata& book) { return parse_currency(book.currency).value_or(Currency()); });
   const bool has_currencies = !std::ranges::all_of(currencies, &Currency::empty);
-  source.get_reader().copy_batches({range.begin, range.end}, [&](EventBatch batch) {
+  reader.copy_batches({range.begin, range.end}, [&](EventBatch batch) {
     EventAnnotations& annotations = batch.annotations;
     RowBatch rows;
     rows.new_book_names = std::exchange(book_names, {});
@@ -43,7 +43,7 @@ PartSummary parse_stored_part(const PlannedFile& file, const StoredFile& stored,
     StoredSource stored_source(source, file.input.get_data_path());
     const std::string description = encode_input_description(stored_source.describe_input());
     if (hash_bytes(std::as_bytes(std::span(description))) == stored.description_hash) {
-      read_stored_rows(stored, stored_source, part.range, sink);
+      read_stored_rows(stored, stored_source.get_reader(), part.range, sink);
       return {};
     }
   } catch (const InputError& error) {
@@ -56,6 +56,12 @@ PartSummary parse_stored_part(const PlannedFile& file, const StoredFile& stored,
 
 PartSummary parse_part(const PlannedFile& file, const Part& part, const Schema& schema, const ReaderOptions& options,
                        const RowBatchSink& sink, InputObserver observe_input) {
+  // An error may depend on the other hosts, so it must not enter the summary, which is stored.
+  if (file.stored && file.stored->events) {
+    EventSetReader reader(file.stored->events);
+    read_stored_rows(*file.stored, reader, part.range, sink);
+    return {};
+  }
   TradeSource source(file.input, schema, is_stored_format, std::move(observe_input));
   if (source.get_kind() != (file.stored ? SourceKind::kOtherFormat : SourceKind::kRows)) {
     throw_changed_file(file.input.path);

@@ -63,6 +63,7 @@ class StageRunner {
   // Both outlive the runner.
   StageRunner(Communicator& communicator, const IngestOptions& options);
 
+  [[nodiscard]] Communicator& get_communicator() const noexcept { return communicator_; }
   [[nodiscard]] const IngestOptions& get_options() const noexcept { return options_; }
   [[nodiscard]] bool has_one_host() const noexcept { return has_one_host_; }
   // Of what determines the results of all later stages.

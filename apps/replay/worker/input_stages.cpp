@@ -96,8 +96,8 @@ IngestedInput InputStages::ingest_files(const std::function<void(std::uint64_t)>
   const bool has_unplanned_run = config_.stored_run.has_run && config_.stored_run.has_event_set &&
                                  config_.stored_run.event_identity_hash != plan_.kept_identity_hash &&
                                  plan_.kept_identity_hash != kAmbiguousIdentityHash;
-  // Events that appear after the start of the only launcher are those of a concurrent job.
-  const bool may_have_earlier_set = plan_.has_event_set != 0 || plan_.has_run != 0 || has_other_launchers();
+  // Events that appear after the launchers' starts are those of a concurrent job.
+  const bool may_have_earlier_set = plan_.has_event_set != 0 || plan_.has_run != 0 || config_.stored_run.has_event_set;
   options.replaces_other_set = may_have_earlier_set && !has_unresumed_run && !has_unplanned_run;
   options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
   if (!has_unresumed_run && plan_.kept_identity_hash != 0) options.kept_identity_hash = plan_.kept_identity_hash;

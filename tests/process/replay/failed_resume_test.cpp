@@ -11,12 +11,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class KnownIssueResume : public HostDirectories {
+class Resume : public HostDirectories {
  protected:
   static void expect_failure(const ProcessResult& result, const std::string& cause) {
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, cause);
   }
+
+  static std::string get_output(const ProcessResult& result) {
+    EXPECT_EQ(result.exit_status, 0) << result;
+    return result.standard_output;
+  }
+
+  void copy_stored_files(const std::string& name, int host, const std::string& target_name) const {
+    fs::copy(fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name, get_path(host, target_name),
+             fs::copy_options::recursive);
+  }
 };
+
+using KnownIssueResume = Resume;
 
 TEST_F(KnownIssueResume, TheParsedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
@@ -34,25 +46,68 @@ TEST_F(KnownIssueResume, TheParsedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored
   expect_failure(run_on_hosts({0, 1}, words), "cannot open trades.csv");
 }
 
-TEST_F(KnownIssueResume, ADirectoryOfAnAttemptWithAnotherHostCountIsUsedOrIgnored) {
-  const std::string words = "replay -n 6 --generate 2000 --steps 10 --output output --resume";
+TEST_F(Resume, ADirectoryOfAnAttemptWithAnotherHostCountIsUsedOrIgnored) {
+  const std::string words = "replay -n 24 --generate 2000 --steps 10 --output output --resume";
   ASSERT_EQ(run_on_hosts({0, 1, 2}, words).exit_status, 0);
   ASSERT_EQ(run_on_hosts({3, 4}, words).exit_status, 0);
-  expect_failure(run_on_hosts({3, 4, 0}, words), "group_host_count");
-  expect_failure(run_on_machine("records --check output ../3/output ../4/output"), "group_host_count");
+  const std::string expected = get_output(run_on_machine("records ../3/output"));
+  EXPECT_EQ(get_output(run_on_machine("records output ../3/output")), expected);
+  EXPECT_EQ(get_output(run_on_machine("records --local output ../3/output")), expected);
+  get_output(run_on_hosts({0, 3, 4}, words + " --export export --export-format csv"));
+  get_output(run_on_machine("records --check-directory output"));
+  for (const char* const paths : {"output ../3/output ../4/output", "output ../1/output ../2/output"})
+    EXPECT_EQ(get_output(run_on_machine(fmt::format("records {}", paths))), expected);
 }
 
-TEST_F(KnownIssueResume, ShardsOnLocalDisksAreCombinedWithAFurtherFile) {
+TEST_F(Resume, AReaderRefusesTwoIncompleteAttempts) {
+  const std::string words = "replay -n 6 --generate 2000 --steps 10 --output output --output-copies 1";
+  ASSERT_EQ(run_on_hosts({0, 1, 2}, words).exit_status, 0);
+  ASSERT_EQ(run_on_hosts({3, 4}, words).exit_status, 0);
+  const ProcessResult result = run_on_machine("records --local output ../4/output");
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, testing::HasSubstr("2 attempts at the run"));
+  get_output(run_on_hosts({0, 4}, words + " --resume"));
+  EXPECT_EQ(get_output(run_on_machine("records output ../4/output")),
+            get_output(run_on_machine("records ../3/output ../4/output ../0/output")));
+}
+
+TEST_F(Resume, ShardsOnLocalDisksAreCombinedWithAFurtherFile) {
   const std::vector<int> hosts{0, 1, 2};
   write_file(hosts, "trades.csv", make_trades(0));
   write_file(hosts, "late.csv", make_trades(10'000, 10));
   ASSERT_EQ(run_on_hosts(hosts, "convert trades.csv shards --ranks 3 --copies 2").exit_status, 0);
-  ASSERT_EQ(run_on_hosts(hosts, "replay -n 3 --trades shards").exit_status, 0);
-  expect_failure(run_on_hosts(hosts, "replay -n 3 --trades shards late.csv"), "no host has an intact copy");
+  get_output(run_on_machine("replay -n 1 --trades trades.csv late.csv --closing expected.csv"));
+  get_output(run_on_hosts(hosts, "replay -n 3 --trades shards late.csv --closing closing.csv"));
+  EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(0, "expected.csv")));
 }
 
-// Other hosts' copies refill a directory that is removed during a loop, but it gets no manifest.
-TEST_F(KnownIssueResume, AJobContinuesItsOwnDirectoryThatHasLostItsManifest) {
+TEST_F(Resume, TheSharesOfAnEarlierReleaseAreConvertedAgain) {
+  const std::vector<int> hosts{0, 1, 2};
+  for (const int host : hosts) copy_stored_files(fmt::format("0.3.0/shares-7/host-{}", host), host, "old");
+  copy_stored_files("0.3.0/trades-7.bin", 0, "trades.bin");
+  get_output(run_on_machine("convert trades.bin expected --ranks 2"));
+  get_output(run_on_machine("replay -n 1 --trades expected --closing expected.csv"));
+  get_output(run_on_hosts(hosts, "convert old new --ranks 2"));
+  get_output(run_on_hosts(hosts, "replay -n 3 --trades new --closing closing.csv"));
+  EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(0, "expected.csv")));
+}
+
+TEST_F(Resume, AJobRefillsItsDirectoryThatIsRemovedDuringTheSteps) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  write_file({0}, "trades.csv", make_trades(0));
+  const std::string words = "replay -n 2 --trades trades.csv --steps 10 --output ";
+  get_output(run_on_machine(words + "expected"));
+  set_fault({0}, {"block", "open", "/output/part-"});
+  start_command(0, words + "output");
+  ASSERT_TRUE(wait_for_fault());
+  remove_all(get_path(0, "output"));
+  remove(get_marker_path());
+  get_output(wait_for_job());
+  wrappers_.clear();
+  EXPECT_EQ(get_output(run_on_machine("records output")), get_output(run_on_machine("records expected")));
+}
+
+TEST_F(Resume, AJobContinuesItsOwnDirectoryThatHasLostItsManifest) {
   const std::string words =
       "replay -n 2 --generate 2000 --steps 10 --output output --closing closing.csv --takeover-after never";
   block_closing_file(get_path(0));
@@ -64,7 +119,7 @@ TEST_F(KnownIssueResume, AJobContinuesItsOwnDirectoryThatHasLostItsManifest) {
   ASSERT_TRUE(remove(get_path(0, "closing.csv")));
   signal_rank(*launchers_[0], 0, SIGKILL);
   start_command(1, words + make_job_options(2, 1));
-  expect_failure(wait_for_job(), "already holds a run");
+  get_output(wait_for_job());
 }
 
 }  // namespace

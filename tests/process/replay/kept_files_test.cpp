@@ -1,7 +1,6 @@
 // What a conversion or a replay finds in its directories, and must not adopt, replace or remove.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <list>
@@ -131,27 +130,24 @@ class ConcurrentReplay : public KeptFiles {
 
 TEST_F(ConcurrentReplay, ItKeepsTheEventsOfTheOtherJob) { EXPECT_TRUE(keeps_other_events("")); }
 
-using KnownIssueConcurrentReplay = ConcurrentReplay;
-
-// A host that joins later may bring the events of an earlier job, so such a job replaces any.
-TEST_F(KnownIssueConcurrentReplay, AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob) {
+TEST_F(ConcurrentReplay, AJobWithSeveralLaunchersKeepsTheEventsOfTheOtherJob) {
   const bool keeps_events =
       keeps_other_events(fmt::format("--nodes 1 --node-rank 0 --rendezvous {} --key-file {} --state-directory {}",
                                      make_rendezvous(), key_file_, get_path("state").string()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_events), "keeps_events");
+  EXPECT_TRUE(keeps_events);
 }
 
-using KnownIssueKeptFiles = KeptFiles;
-
 // The directories are those of a conversion whose hosts were killed between the commit records of hosts 0 and 1.
-TEST_F(KnownIssueKeptFiles, AConversionThatWasKilledInItsCommitCanBeRepeated) {
+TEST_F(KeptFiles, AConversionThatWasKilledInItsCommitCanBeRepeated) {
   ASSERT_EQ(convert_on_two_hosts("", "shards").exit_status, 0);
   remove_all(get_path("state"));
   for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(get_path("shards/host-1")), {})) {
     if (path.extension() == ".commit") remove(path);
   }
   const ProcessResult result = convert_on_two_hosts("", "shards");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "already has the data set of an earlier run");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_replay("-n 2", {"--trades", get_path("shards/host-1")})["digest"],
+            run_replay("-n 2", {"--trades", trades_})["digest"]);
 }
 
 TEST_F(KeptFiles, AJobNameTellsAConversionFromAnEarlierOneOfTheSameFileNames) {
