@@ -54,6 +54,8 @@ class DiskFaultJob:
         self._network = network
         self._directory = directory
         self._launchers: list[Job] = []
+        self._machines: tuple[int, ...] = MACHINES  # Those of the next job: the first few.
+        self._wrapper: list[str] = []  # For all launchers.
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
         for machine in MACHINES:
             self._get_disk(machine).mkdir(parents=True)
@@ -69,10 +71,10 @@ class DiskFaultJob:
         wrapper = [*PID_NAMESPACE_PREFIX, self._program.with_name("inject_disk_fault"), fault.kind,
                    fault.operation_index, disk, self._directory / "operations"] if fault and fault.machine == machine else []
         command = [*self._network.get_command_prefix(machine), "env", "-C", disk, "RANKSCAN_LOG_RECOVERIES=1",
-                   *wrapper, self._program, "replay", "-n", self._night.rank_count, "--nodes", HOST_COUNT,
-                   "--node-rank", machine, *make_rendezvous_options(*MACHINES), "--key-file", "job.key",
-                   "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", 1, "--no-pin",
-                   "--log-format", "text", *TIMEOUT_OPTIONS, *self._night.get_options()]
+                   *wrapper, *self._wrapper, self._program, "replay", "-n", self._night.rank_count,
+                   "--nodes", len(self._machines), "--node-rank", machine, *make_rendezvous_options(*self._machines),
+                   "--key-file", "job.key", "--state-directory", "state", "--output", "output", "--resume", "--json",
+                   "--cores", 1, "--no-pin", "--log-format", "text", *TIMEOUT_OPTIONS, *self._night.get_options()]
         return Job([str(word) for word in command], disk.parent)
 
     def read_operations(self) -> list[str]:
@@ -84,7 +86,7 @@ class DiskFaultJob:
 
     def run_night(self, fault: Optional[DiskFault]) -> list[str]:
         """Returns the violations. Only the machine with the fault may fail, and the others must not need its disk."""
-        self._launchers = [self._start_launcher(machine, fault) for machine in MACHINES]
+        self._launchers = [self._start_launcher(machine, fault) for machine in self._machines]
         wait_until(lambda: not any(launcher.is_running() for launcher in self._launchers), EXIT_TIMEOUT_S)
         statuses = [launcher.wait_for_exit(0) for launcher in self._launchers]
         for launcher in self._launchers:
@@ -96,7 +98,7 @@ class DiskFaultJob:
         if any(status not in (fault_statuses if fault and fault.machine == machine else (0,))
                for machine, status in enumerate(statuses)):
             return [*violations, f"the statuses are {statuses}"]
-        return violations + self._check_results([machine for machine in MACHINES if statuses[machine] == 0])
+        return violations + self._check_results([machine for machine in self._machines if statuses[machine] == 0])
 
     def _check_results(self, machines: list[int]) -> list[str]:
         outputs = [self._launchers[machine].output_path.read_text() for machine in machines]
