@@ -12,6 +12,7 @@
 #include "cli/migration/stored_run.hpp"
 #include "cli/prepared_input.hpp"
 #include "cli/replay_worker_command.hpp"
+#include "cli/worker_job.hpp"
 #include "common/process_metrics.hpp"
 #include "rankscan/data_set.hpp"
 #include "replay/export/export_stage.hpp"
@@ -136,6 +137,10 @@ int run_replay(ReplayOptions options) {
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
   config.launcher_id = generate_random_id();
+  launcher::StallWatchdog watchdog(config.io_timeout_ns, "--io-timeout");
+  std::vector<std::string> input_paths = options.input.files.paths;
+  input_paths.push_back(options.input.opening_path);
+  watch_preparation(watchdog, input_paths);
   replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
   if (!config.export_directory.empty()) {
@@ -150,16 +155,19 @@ int run_replay(ReplayOptions options) {
   const replay::ReplayMonitor monitor;
   std::optional<replay::NoticeChannel> notices;
   if (options.launch.node_count > 0) notices.emplace();
-  const int job_status =
-      launch_replay_workers(options.launch, {config, monitor.get_path(), notices ? notices->get_path() : ""},
-                            std::bind_front(report_failure, std::cref(options), std::cref(monitor)));
-  if (job_status == EXIT_SUCCESS) {
-    if (!monitor.has_result()) report_missing_result(options);
-    complete_own_files(options, monitor, closing, launcher_export,
-                       notices ? notices->read_received_books() : std::vector<std::byte>(), input);
+  const int job_status = watchdog.run_unwatched([&] {
+    return launch_replay_workers(options.launch, {config, monitor.get_path(), notices ? notices->get_path() : ""},
+                                 std::bind_front(report_failure, std::cref(options), std::cref(monitor)));
+  });
+  if (job_status != EXIT_SUCCESS) return job_status;
+  if (!monitor.has_result()) report_missing_result(options);
+  complete_own_files(options, monitor, closing, launcher_export,
+                     notices ? notices->read_received_books() : std::vector<std::byte>(), input);
+  // The reader of the standard output may take any time.
+  return watchdog.run_unwatched([&] {
     if (monitor.has_result()) print_result(options, monitor);
-  }
-  return job_status;
+    return EXIT_SUCCESS;
+  });
 }
 
 void add_speculation_options(CLI::App& command, ReplayOptions& options) {

@@ -223,6 +223,8 @@ replay::EventTotals convert_to_shards(const replay::TradeInput& input, const Sha
 }
 
 int launch_conversion(const replay::TradeInput& input, const ShardOptions& options, job::LaunchOptions launch) {
+  launcher::StallWatchdog watchdog(get_io_timeout(), "the timeout of a file operation");
+  watch_preparation(watchdog, input.paths);
   // Another host or an earlier launcher of this conversion may have written files. The job refuses another job's set.
   const auto is_set_file = [](const fs::path& path) { return DataSet::is_file_name(path.filename()); };
   const std::vector<fs::path> entries = list_entries(options.directory);
@@ -248,8 +250,10 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   launch.identity = make_job_identity(resolved.get_input(), options);
   launch.may_reuse_identity = false;  // It does not cover the contents of the files.
   extensions.rank_descriptor_count = count_stage_descriptors(launch);
-  const int exit_status = launch_workers(launch, kConvertWorkerCommandName,
-                                         {"--options=" + file.get_descriptor_path().string()}, extensions);
+  const int exit_status = watchdog.run_unwatched([&] {
+    return launch_workers(launch, kConvertWorkerCommandName, {"--options=" + file.get_descriptor_path().string()},
+                          extensions);
+  });
   if (exit_status == EXIT_SUCCESS && launch.node_count > 0)
     check_own_shards(options.directory, read_result(result_path));
   return exit_status;

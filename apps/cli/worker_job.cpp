@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <atomic>
 #include <filesystem>
 #include <memory>
@@ -90,6 +91,15 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
   // getpid() names another process if /proc belongs to an outer PID namespace.
   worker_extensions.executable = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(executable.get());
   return launcher::run_launcher(options, arguments, worker_extensions);
+}
+
+void watch_preparation(launcher::StallWatchdog& watchdog, const std::vector<std::string>& input_paths) {
+  watchdog.start_watching("an access to this host's input or output before the job");
+  const auto is_stream = [](const std::string& path) {
+    std::error_code error;
+    return std::filesystem::is_other(path, error);
+  };
+  if (std::ranges::any_of(input_paths, is_stream)) watchdog.stop_watching();
 }
 
 }  // namespace rankscan::cli

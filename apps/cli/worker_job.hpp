@@ -8,6 +8,7 @@
 
 #include "agent/supervisor/job_extensions.hpp"
 #include "job/job_options.hpp"
+#include "launcher/stall_watchdog.hpp"
 
 namespace rankscan::cli {
 
@@ -22,5 +23,9 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 // Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
                    const agent::JobExtensions& extensions = {});
+
+// For the checks before launch_workers. They are not watched if one of `input_paths` is a pipe, whose writer may take
+// any time.
+void watch_preparation(launcher::StallWatchdog& watchdog, const std::vector<std::string>& input_paths);
 
 }  // namespace rankscan::cli

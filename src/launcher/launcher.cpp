@@ -15,6 +15,7 @@
 #include "job/trace_writer.hpp"
 #include "launcher/completed_jobs.hpp"
 #include "launcher/launch_requirements.hpp"
+#include "launcher/stall_watchdog.hpp"
 #include "launcher/state_writer.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -499,14 +500,17 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
   // A spare would otherwise fail only when it gets ranks, and the job with it.
   if (options.is_spare) agent::check_mapping_limits(options.get_host_count());
   std::fflush(nullptr);
-  return Launcher(options,
-                  {.executable = *executable,
-                   .arguments = arguments,
-                   .environment = copy_environment(),
-                   .input = {.is_first_node = !options.is_spare && options.node_rank == 0},
-                   .is_output_labelled = options.is_output_labelled},
-                  extensions)
-      .run();
+  StallWatchdog watchdog(job::get_recover_timeout(options, true), "--recover-timeout");
+  watchdog.start_watching("an access to the key file, the state directory or the trace file");
+  Launcher launcher(options,
+                    {.executable = *executable,
+                     .arguments = arguments,
+                     .environment = copy_environment(),
+                     .input = {.is_first_node = !options.is_spare && options.node_rank == 0},
+                     .is_output_labelled = options.is_output_labelled},
+                    extensions);
+  watchdog.stop_watching();
+  return launcher.run();
 }
 
 }  // namespace rankscan::launcher

@@ -46,7 +46,8 @@ protocol::Key derive_key(const protocol::Key& parent_key, std::string_view conte
 }
 
 [[noreturn]] void throw_key_file_error(int error_number, const char* action, const std::filesystem::path& path) {
-  throw_system_error(StatusCode::kInvalidArgument, error_number,
+  const bool is_disk_error = error_number == EIO || error_number == ESTALE || error_number == ENOSPC;
+  throw_system_error(is_disk_error ? StatusCode::kUnavailable : StatusCode::kInvalidArgument, error_number,
                      fmt::format("cannot {} key file '{}'", action, path.string()));
 }
 

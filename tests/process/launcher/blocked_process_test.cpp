@@ -1,6 +1,5 @@
 // A launcher exits even if a disk blocks one of its processes in the kernel.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -80,7 +79,7 @@ TEST(BlockedProcess, ALauncherWhoseStateDirectoryBlocksAtItsStartFails) {
 }
 
 // See journal/bugs/membership/blocked-state-directory.md. Opening a FIFO for reading blocks until it has a writer.
-TEST(KnownIssueBlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
+TEST(BlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
   const TemporaryDirectory directory;
   const std::filesystem::path state_directory = directory.get_path() / "state";
   const std::vector<std::string> command =
@@ -91,8 +90,9 @@ TEST(KnownIssueBlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
   std::filesystem::path state_path = std::filesystem::directory_iterator(state_directory / "node-0")->path();
   ASSERT_TRUE(std::filesystem::remove(state_path.replace_extension("state")));
   ASSERT_EQ(::mkfifo(state_path.c_str(), 0600), 0);
-  const ProcessResult result = Subprocess(command).wait(std::chrono::seconds(5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.has_timed_out), "has_timed_out");
+  const ProcessResult result = Subprocess(command).wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("or the trace file has blocked for 5s (--recover-timeout)"));
 }
 
 TEST(BlockedProcess, SigtermEndsTheWaitForABlockedStateDirectory) {

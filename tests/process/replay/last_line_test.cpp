@@ -1,4 +1,6 @@
 // The last line of each launcher states the job's outcome.
+#include <sys/stat.h>
+
 #include "replay/host_directories.hpp"
 
 namespace rankscan::test {
@@ -52,6 +54,30 @@ TEST_F(LastLine, OfAHostThatStartsAfterTheEndDoesNotSayThatTheJobHasFailed) {
   EXPECT_THAT(get_last_line(result),
               AllOf(StartsWith("rankscan: error: this host has failed without learning the job's outcome"),
                     HasSubstr("waited 1s (--recover-timeout)")));
+}
+
+TEST_F(LastLine, NamesAnOperationThatBlocksTheLauncherButNoSlowPipe) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  const std::string words = "replay -n 1 --generate 10 --io-timeout 1s --opening opening.csv";
+  const std::string books = "symbol,position\nS0,1\n";
+  ASSERT_EQ(::mkfifo(get_path(1, "opening.csv").c_str(), S_IRUSR | S_IWUSR), 0);
+  start_command(1, words);
+  write_file({0}, "opening.csv", books);
+  set_fault({0}, {"block", "open", "opening.csv"});
+  const ProcessResult result = run_on_machine(words);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(get_last_line(result), HasSubstr("before the job has blocked for 5s (--io-timeout)"));
+  ASSERT_FALSE(has_message(1, "has blocked"));
+  write_file({1}, "opening.csv", books);
+  EXPECT_EQ(wait_for_host(1).exit_status, 0);
+}
+
+TEST_F(LastLine, OfAKeyFileWithAReadErrorIsNoUsageError) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  set_fault({0}, {std::to_string(EIO), "open", key_file_});
+  const ProcessResult result = run_on_hosts({0}, "replay -n 1 --generate 10");
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(get_last_line(result), HasSubstr("Input/output error"));
 }
 
 }  // namespace

@@ -1,0 +1,102 @@
+#include "launcher/stall_watchdog.hpp"
+
+#include <fmt/format.h>
+#include <pthread.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+
+#include "agent/supervisor/signal_source.hpp"
+#include "base/duration.hpp"
+#include "system/diagnostic.hpp"
+#include "system/error_stream.hpp"
+
+namespace rankscan::launcher {
+namespace {
+
+constexpr Nanoseconds kMinTimeoutNs = 5'000'000'000;
+constexpr Nanoseconds kSignalTimeoutNs = 1'000'000'000;
+constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
+
+Nanoseconds read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * Nanoseconds{1'000'000'000} + time.tv_nsec;
+}
+
+struct TimeBounds {
+  Nanoseconds min_ns = 0;
+  Nanoseconds max_ns = 0;
+};
+
+// The processor time of all threads but the calling one, which keeps running between the readings.
+TimeBounds measure_other_threads() {
+  const Nanoseconds earlier_own_ns = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const Nanoseconds total_ns = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  return {total_ns - read_clock(CLOCK_THREAD_CPUTIME_ID), total_ns - earlier_own_ns};
+}
+
+}  // namespace
+
+StallWatchdog::StallWatchdog(Nanoseconds timeout_ns, std::string option)
+    : timeout_ns_(std::max(timeout_ns, kMinTimeoutNs)), option_(std::move(option)) {}
+
+void StallWatchdog::start_watching(std::string activity) {
+  start_thread("error: " + std::move(activity), EXIT_FAILURE);
+}
+
+void StallWatchdog::watch_end_of_job(int exit_status) {
+  if (exit_status == EXIT_SUCCESS) return start_watching("the job is complete, but a file operation of this host");
+  start_thread("warning: the removal of this host's temporary files", exit_status);
+}
+
+void StallWatchdog::start_thread(std::string message_prefix, int exit_status) {
+  stop_watching();
+  is_stop_requested_ = false;
+  // The thread inherits the mask, and must not receive the signals that a SignalSource reads.
+  sigset_t signals;
+  sigset_t previous_signals;
+  ::sigfillset(&signals);
+  ::pthread_sigmask(SIG_BLOCK, &signals, &previous_signals);
+  try {
+    thread_ = std::thread([this, prefix = std::move(message_prefix), exit_status] {
+      const std::optional<std::string> duration = wait_for_stall();
+      if (!duration) return;
+      print_diagnostic(fmt::format("{} has blocked {}", prefix, *duration));
+      flush_log_backlog(kLogFlushTimeoutNs);
+      ::_exit(exit_status);
+    });
+  } catch (const std::system_error&) {
+    thread_ = {};  // The launcher reports a limit on threads or memory when it starts the ranks.
+  }
+  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+}
+
+void StallWatchdog::stop_watching() {
+  if (!thread_.joinable()) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stop_requested_ = true;
+  }
+  stop_requested_.notify_one();
+  thread_.join();
+}
+
+// It counts samples and not the clock's time, which also passes while the process is stopped.
+std::optional<std::string> StallWatchdog::wait_for_stall() {
+  std::unique_lock lock(mutex_);
+  TimeBounds start = measure_other_threads();
+  for (Nanoseconds stall_ns = 0; stall_ns < timeout_ns_; stall_ns += kSampleIntervalNs) {
+    if (stall_ns > kSignalTimeoutNs && agent::is_termination_signal_pending()) return "until a termination signal";
+    const std::chrono::nanoseconds interval(kSampleIntervalNs);
+    if (stop_requested_.wait_for(lock, interval, [this] { return is_stop_requested_; })) return std::nullopt;
+    if (const TimeBounds current = measure_other_threads(); current.min_ns > start.max_ns) {
+      start = current;
+      stall_ns = -kSampleIntervalNs;
+    }
+  }
+  return fmt::format("for {} ({})", format_duration(timeout_ns_), option_);
+}
+
+}  // namespace rankscan::launcher
