@@ -57,12 +57,12 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
   if (!summary) throw std::runtime_error("its outcome is not that of a replay");
   const replay::ReplayProgress& progress = monitor.get_progress();
-  if (!summary->run_identity.empty() && progress.start_seconds == 0) {
-    replay::check_output_identity(options.config, summary->run_identity);
-  }
   replay::ReplayConfig remaining = options.config;
   if (progress.has_closing_file) remaining.closing_path.clear();
   try {
+    if (!summary->run_identity.empty() && progress.start_seconds == 0) {
+      replay::check_output_identity(options.config, summary->run_identity);
+    }
     replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
                                     [&] { return input.make_local_input(options.config); });
   } catch (const std::runtime_error&) {

@@ -62,6 +62,13 @@ std::uint64_t read_export_id(const fs::path& directory) {
 // It also makes an NFS client drop its cached lookups of names that other hosts have changed.
 std::vector<fs::path> list_entries(const fs::path& path) { return {fs::directory_iterator(path), {}}; }
 
+// sshfs reports EPERM if another host has just created the directory.
+void create_shared_directory(const fs::path& path) {
+  std::error_code error;
+  fs::create_directory(path, error);
+  if (error && !fs::is_directory(path)) throw fs::filesystem_error("cannot create", path, error);
+}
+
 // A missing directory has none.
 std::vector<fs::path> list_data_files(const fs::path& directory) {
   if (!fs::exists(directory)) return {};
@@ -152,8 +159,17 @@ void ExportDirectory::check_export_id() const {
 }
 
 bool ExportDirectory::is_unused() const {
-  if (fs::exists(path_ / kStateName)) return is_emptied(path_);
-  return !fs::exists(path_) || std::ranges::all_of(list_entries(path_), is_ignored_entry);
+  if (!fs::exists(path_)) return true;
+  const std::string draft_prefix = fmt::format("{}.", kStateName);
+  const auto shows_use = [&](const fs::path& entry) {
+    return !is_ignored_entry(entry) || has_prefix(draft_prefix, entry);
+  };
+  if (std::ranges::any_of(list_entries(path_), shows_use)) return false;
+  if (!fs::exists(path_ / kStateName)) return true;
+  const std::string plan_prefix = fmt::format("{}{:016x}", kPlanPrefix, export_id_);
+  return is_emptied(path_) &&
+         (read_export_id(path_) != export_id_ ||
+          std::ranges::any_of(list_entries(path_ / kStateName), std::bind_front(has_prefix, plan_prefix)));
 }
 
 void ExportDirectory::open_staging() const {
@@ -173,13 +189,13 @@ void ExportDirectory::open_staging_beside_other_files() const {
     sync_parent_directory(draft_path / kIdName);
     std::error_code error;
     has_state ? fs::rename(draft_path / kIdName, state_path / kIdName) : fs::rename(draft_path, state_path, error);
-    fs::remove_all(draft_path);
     if (error && !fs::exists(state_path)) throw fs::filesystem_error("cannot rename", draft_path, error);
+    fs::remove_all(draft_path);
   }
   sync_ancestors(state_path / kIdName);
   check_export_id();
   record_interrupted_plans();
-  fs::create_directory(staging_path_);
+  create_shared_directory(staging_path_);
   // Another export may have taken the directory while it counted as emptied.
   if (read_export_id(path_) != export_id_) throw_other_export(path_);
 }
@@ -288,7 +304,7 @@ fs::path ExportDirectory::get_receipt_path(std::uint64_t commit_id) const {
 
 void ExportDirectory::write_receipt(std::uint64_t commit_id) const {
   const fs::path path = get_receipt_path(commit_id);
-  fs::create_directory(path);
+  create_shared_directory(path);
   sync_parent_directory(path);
 }
 

@@ -42,7 +42,8 @@ class ExportDirectory {
 
   // Throws InputError if the directory is assigned to another export, or has the marker of another.
   void check_export_id() const;
-  // True if it is absent, or has neither a visible file nor the staging directory of any job.
+  // True if it is absent, or has neither a visible file nor the staging directory of any job, nor what remains of
+  // an open_staging for this export that has failed.
   [[nodiscard]] bool is_unused() const;
   // Assigns the directory to the export, and creates the staging directory. Throws InputError if it has other files or
   // another export.

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 // Of files that are lost after they were written.
 constexpr std::uint64_t kMaxRepairCount = 8;
+// After so many repairs, a directory that is missing again counts as failed, like a stale mount.
+constexpr std::uint64_t kMaxLostDirectoryCount = 3;
 // Of attempts in which output is unreadable.
 constexpr std::size_t kMaxRestorationCount = 3;
 
@@ -266,7 +268,7 @@ std::optional<ExportSummary> try_export(Communicator& communicator, const Export
       MarkerContent{run_plan_stages(communicator, options, output, repair_count), options.content});
   if (content->plan.needs_offsets) run_offset_stage(communicator, options, output, content->plan);
   const ExportPlan& plan = content->plan;
-  HostExport host(options, plan, output, communicator.get_host_count() == 1);
+  HostExport host(options, plan, output, communicator.get_host_count() == 1, repair_count < kMaxLostDirectoryCount);
   std::optional<std::vector<ExportedFile>> written_files = run_file_stages(communicator, options, plan, host);
   if (!written_files || !are_all_files_present(communicator, plan, host, "publication")) return std::nullopt;
   const std::vector<ExportedFile>& files = content->files = std::move(*written_files);

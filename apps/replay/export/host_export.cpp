@@ -99,6 +99,7 @@ void HostExport::access_directory(const std::function<void()>& access) try {
   throw;
 } catch (const std::system_error& error) {
   if (!is_missing_file_error(error.code())) throw;
+  if (!may_lose_directory_) throw HostError(error.code().value(), error.what());
   has_lost_directory_ = true;
 }
 

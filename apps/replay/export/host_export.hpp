@@ -53,9 +53,14 @@ class HostOutput {
 
 class HostExport {
  public:
-  // The references outlive this object.
-  HostExport(const ExportOptions& options, const ExportPlan& plan, HostOutput& output, bool is_only_host)
-      : options_(options), plan_(plan), output_(output), is_only_host_(is_only_host) {}
+  // The references outlive this object. Unless `may_lose_directory`, a missing directory is an error of this host.
+  HostExport(const ExportOptions& options, const ExportPlan& plan, HostOutput& output, bool is_only_host,
+             bool may_lose_directory)
+      : options_(options),
+        plan_(plan),
+        output_(output),
+        is_only_host_(is_only_host),
+        may_lose_directory_(may_lose_directory) {}
 
   TaskLocality get_locality(std::size_t index);
   std::vector<std::byte> run_task(const TaskContext& context);
@@ -93,6 +98,7 @@ class HostExport {
   const ExportPlan& plan_;
   HostOutput& output_;
   bool is_only_host_;
+  bool may_lose_directory_;
   ExportDirectory directory_{options_.directory, plan_.export_id, plan_.job_id};
   bool is_open_ = false;
   std::once_flag warning_flag_;

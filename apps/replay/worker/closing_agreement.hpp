@@ -9,7 +9,7 @@
 namespace rankscan::replay {
 
 // Collective. `books` is set on the reporting ranks, which all get those with the most details. Throws InputError on
-// all ranks if the hosts state different currencies.
+// a rank whose books have other currencies than those.
 void agree_on_closing_books(Communicator& communicator, std::optional<ClosingBooks>& books);
 
 }  // namespace rankscan::replay

@@ -87,6 +87,7 @@ FinalTasks::ClosingState FinalTasks::run_closing_phase(ClosingTask& task, std::f
       return std::nullopt;
     } catch (const std::runtime_error&) {
       task.error = std::current_exception();
+      ReplayMonitor(monitor_path_).on_closing_file_failed();  // The file of an earlier attempt may have been removed.
       return ClosingState::kFailed;
     }
   };

@@ -12,6 +12,7 @@
 #include "replay/sequential_replay.hpp"
 #include "replay/worker/background_task.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 #include "system/probe_process.hpp"
 
 namespace rankscan::replay {
@@ -48,10 +49,10 @@ bool can_fit_summary(std::vector<BookRow> books, std::size_t compressed_bytes) {
   return compress_bytes(std::as_bytes(std::span(text))).size() <= kMaxSummaryBaseBooksBytes;
 }
 
-std::optional<std::uint64_t> hash_currencies(std::span<const BookRow> books) {
-  std::string text;
-  for (const BookRow& book : books) text += book.currency + '\n';
-  return text.size() == books.size() ? std::nullopt : std::optional(hash_closing_text(text));
+std::vector<std::string> list_currencies(std::span<const BookRow> books) {
+  std::vector<std::string> currencies(books.size());
+  std::ranges::transform(books, currencies.begin(), &BookRow::currency);
+  return currencies;
 }
 
 [[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
@@ -64,7 +65,8 @@ std::optional<std::uint64_t> hash_currencies(std::span<const BookRow> books) {
 // Returns the text of the closing file.
 std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
                             const std::function<InputConfig()>& prepare_input) try {
-  print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
+  print_diagnostic(fmt::format("the job is complete; recomputing the books with a sequential replay, for {}", option));
+  set_io_timeout(std::chrono::nanoseconds(config.io_timeout_ns));
   const InputConfig input = prepare_input();
   const Snapshot result = replay_sequentially(input, config.surcharge, agreed.step_count);
   std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
@@ -86,7 +88,7 @@ std::string recompute_books(const ReplayConfig& config, const ResultSummary& agr
 ClosingBooks::ClosingBooks(std::vector<BookRow> books)
     : text(format_books_file(books)),
       compressed_text(compress_bytes(std::as_bytes(std::span(text)))),
-      currency_hash(hash_currencies(books)),
+      currencies(list_currencies(books)),
       has_unknown_trade(std::ranges::count(books, kUnknownTradeHash, &BookRow::last_trade_hash) != 0),
       fits_summary(can_fit_summary(std::move(books), compressed_text.size())) {}
 

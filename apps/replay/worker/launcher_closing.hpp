@@ -20,12 +20,12 @@ struct ClosingBooks {
 
   std::string text;
   std::vector<std::byte> compressed_text;
-  std::optional<std::uint64_t> currency_hash;  // Unless no book has a currency.
+  std::vector<std::string> currencies;  // As in BookRow, by book.
   bool has_unknown_trade = false;
   bool fits_summary = false;  // Otherwise it needs an IdleHostNotice.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.text, self.compressed_text, self.currency_hash, self.has_unknown_trade, self.fits_summary);
+    return std::tie(self.text, self.compressed_text, self.currencies, self.has_unknown_trade, self.fits_summary);
   }
 };
 

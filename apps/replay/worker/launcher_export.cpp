@@ -21,7 +21,7 @@ namespace {
 constexpr std::size_t kMaxCompressionRatio = 32;
 
 // Returns false unless the directory has the agreed marker afterwards.
-bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agreed) try {
+bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agreed) {
   const std::optional<std::vector<std::byte>> bytes = decompress_bytes(agreed.compressed_text);
   if (!bytes || bytes->empty()) return false;
   const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
@@ -36,9 +36,6 @@ bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agr
            (earlier.files.contains(name) && earlier.files.at(name).checksum != marker.files.at(name).checksum);
   });
   return directory.read_marker() == text;
-} catch (const std::system_error& error) {
-  print_diagnostic(fmt::format("warning: {}", error.what()));
-  return false;
 }
 
 }  // namespace
@@ -88,8 +85,17 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
     // Without the receipt, all files that the job has listed are in other directories.
     directory.remove_published_files(has_agreed_marker);
     if (has_agreed_marker) return;
-    if (!was_moved && std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
-    if (stored && std::filesystem::remove(marker_path)) directory.sync();
+    const auto remove_stale_marker = [&] {
+      if (stored && std::filesystem::remove(marker_path)) directory.sync();
+    };
+    try {
+      if (!was_moved && std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
+    } catch (const std::system_error&) {
+      remove_stale_marker();
+      directory.remove_staging();
+      throw;
+    }
+    remove_stale_marker();
     print_diagnostic(
         fmt::format("warning: this host had no ranks at the job's end, so {} has no {}; use that of a host with ranks",
                     path.string(), kExportMarkerName));

@@ -22,7 +22,7 @@ class LauncherExport {
 
   // Afterwards the export directory has the marker of the complete job, or none, and no file that this host has written
   // in an earlier attempt or job, except beside gathered files. Throws if it has another run's export, or a marker that
-  // a later job may have written, or if it blocks for --io-timeout.
+  // a later job may have written, or if it fails, is full, or blocks for --io-timeout.
   void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
   // For a host that fails for another reason. It writes no marker, and its errors are only warnings.
   void retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const;

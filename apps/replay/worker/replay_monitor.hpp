@@ -197,6 +197,7 @@ class ReplayMonitor {
   void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
   void on_export_audited(const MarkerSummary& marker) noexcept { progress_.audit_id = marker.get_audit_id(); }
+  void on_closing_file_failed() noexcept { progress_.has_closing_file = false; }
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:

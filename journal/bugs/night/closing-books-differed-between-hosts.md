@@ -7,7 +7,7 @@ With local files it exited with 0, and the next night refused the different open
 
 **Cause.** Each reporting rank formatted the books from its own host's input, and nothing compared them.
 
-**Fix.** The ranks compare the hashes of the texts and of the currencies. Different currencies fail the job. For any other difference all hosts take the text of one that has currencies, and then
-of one that knows each last trade. All such texts are true of the same events.
+**Fix.** The ranks compare the hashes of the texts. If those differ, all hosts take the text with the most currencies, and then one that knows each last trade. A host that has
+another currency for a book fails the job. A hash of all currencies came first, and would have refused a host that only lacks some. All such texts are true of the same events.
 
 **Tests.** `ClosingAgreement.*`. **Cost.** One all-reduce in a job with `--nodes`.

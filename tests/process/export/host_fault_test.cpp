@@ -1,7 +1,9 @@
 // A fault of one host's disk or Parquet process, after the last step, costs only that host.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "replay/host_directories.hpp"
+#include "system/file_descriptor.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -79,6 +81,12 @@ TEST_F(ExportHostFault, AFailedDiskInTheAudit) {
   expect_night_on_other_hosts(kNight);
 }
 
+// A single such error means that the directory was removed.
+TEST_F(ExportHostFault, AStaleMount) {
+  set_fault({1}, {std::to_string(ESTALE), "mkdir", "export/", "replay-worker"});
+  expect_night_on_other_hosts(kNight);
+}
+
 TEST_F(ExportHostFault, ABlockedWrite) {
   set_fault({1}, {"block", "write", "/export/", "replay-worker"});
   expect_night_on_other_hosts(kNight + " --io-timeout 3s");
@@ -109,6 +117,19 @@ TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
   }
   EXPECT_THAT(wait_for_hosts(), testing::IsSupersetOf({1, 2}));
   expect_whole_export({1, 2});
+}
+
+// Only the spare verifies, so its launcher converts the trade file after the job's end.
+TEST_F(ExportHostFault, ABlockedDiskEndsTheLaunchersRecomputation) {
+  const std::string words = kReplay + " --closing closing.csv";
+  block_closing_file(get_path(0));
+  start_job({0, 1}, words);
+  set_fault({2}, {"block", "write", "/rows/", "--spare"});
+  start_command(2, words + " --verify --io-timeout 2s" + make_job_options(2, std::nullopt));
+  ASSERT_TRUE(wait_for_message(2, "as a spare"));
+  const FileDescriptor reader(::open(get_path(0, "closing.csv").c_str(), O_RDONLY | O_NONBLOCK));
+  EXPECT_EQ(wait_for_hosts(), std::vector({0, 1}));
+  EXPECT_THAT(logs_, HasSubstr("which exceeds the I/O timeout"));
 }
 
 class ParquetProcessFault : public ExportHostFault {

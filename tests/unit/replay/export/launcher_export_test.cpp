@@ -88,6 +88,15 @@ TEST_F(LauncherWithAgreedMarker, DoesNotWriteItIntoADirectoryWhoseFilesWereMoved
   EXPECT_FALSE(exists(marker_path));
 }
 
+TEST_F(LauncherWithAgreedMarker, WritesItIntoADirectoryThatItsRanksHaveFailedToOpen) {
+  const LauncherExport launcher(config);
+  const ExportDirectory export_directory(directory.get_path(), agreed.export_id, 1);
+  export_directory.open_staging();
+  export_directory.remove_staging();
+  launcher.complete_marker(agreed, monitor.get_progress());
+  EXPECT_EQ(test::read_file(marker_path), marker);
+}
+
 TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
   const ExportDirectory export_directory(directory.get_path(), agreed.export_id, 1);
   export_directory.open_staging();
