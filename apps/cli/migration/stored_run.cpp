@@ -209,22 +209,34 @@ void check_output_identity(ReplayConfig config, Bytes identity) {
 }
 
 DirectoryContent inspect_directory_content(const ReplayConfig& config) {
-  const auto content = std::make_shared<DirectoryContent>();
   if (config.output_directory.empty()) return {};
-  inspect_output_directory(config, std::nullopt, [content, config](const storage::Directory& directory) {
+  struct RunState {
+    bool has_run = false;
+    std::optional<bool> needs_conversion;  // Absent without a manifest.
+  };
+  const auto run = std::make_shared<std::optional<RunState>>();
+  inspect_output_directory(config, std::nullopt, [run](const storage::Directory& directory) {
     try {
-      content->is_absent = !std::filesystem::exists(config.output_directory);
       const std::optional<storage::Manifest> manifest = storage::read_intact_manifest(directory);
-      content->has_run = manifest || storage::read_version_1_run(directory) || !list_stored_runs(directory).empty();
-      content->has_event_set = DataSet::is_committed(config.get_event_set_directory());
-      if (content->has_event_set) content->event_identity_hash = hash_stored_events(config.get_event_set_directory());
-      content->needs_conversion =
-          manifest ? !manifest->needs_commit_record : content->has_run && !content->has_event_set;
+      *run = {manifest || storage::read_version_1_run(directory) || !list_stored_runs(directory).empty(),
+              manifest ? std::optional(!manifest->needs_commit_record) : std::nullopt};
     } catch (const std::runtime_error&) {
-      *content = {};  // The ranks report the error.
+      run->reset();
     }
   });
-  return *content;
+  if (!*run) return {};  // The ranks report the error.
+  // That task has deadlines only for the operations on its `directory`. The launcher's StallWatchdog covers the rest.
+  try {
+    DirectoryContent content;
+    content.is_absent = !std::filesystem::exists(config.output_directory);
+    content.has_run = (*run)->has_run;
+    content.has_event_set = DataSet::is_committed(config.get_event_set_directory());
+    if (content.has_event_set) content.event_identity_hash = hash_stored_events(config.get_event_set_directory());
+    content.needs_conversion = (*run)->needs_conversion.value_or(content.has_run && !content.has_event_set);
+    return content;
+  } catch (const std::runtime_error&) {
+    return {};
+  }
 }
 
 FingerprintAlias find_fingerprint_alias(const ReplayConfig& config, const EventSource& source) {
