@@ -7,6 +7,7 @@
 
 #include "job/command_identity.hpp"
 #include "job/environment.hpp"
+#include "protocol/termination/host_termination.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"
@@ -65,7 +66,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.rendezvous_addresses = network.rendezvous_addresses;
   // The last quarter of the grace period is for the checkpoint.
   formation.stop_recovery_timeout_ns = std::max(formation.stop_recovery_timeout_ns, job.grace_period_ns / 4 * 3);
-  formation.release_timeout_ns = job.grace_period_ns / 5 * 3;
+  formation.release_timeout_ns = protocol::get_release_timeout(job.grace_period_ns);
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
   formation.set_registry = options.set_registry;

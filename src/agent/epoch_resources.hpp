@@ -58,6 +58,7 @@ class EpochResources final : public protocol::EpochDriver {
   void publish_drain() override;
   void publish_action(protocol::JobAction action) override;
   [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
+  [[nodiscard]] bool is_action_observed() const override { return epoch_->get_region().get_job_request().is_observed; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
     return epoch_->get_region().get_loop_signals().get_count(signal) > 0;
   }

@@ -330,7 +330,9 @@ void Launcher::on_signal(int signal) {
     const Nanoseconds grace_ns = signal == SIGTERM ? options_.grace_period_ns : protocol::kTerminationGraceNs;
     kill_time_ = std::min(kill_time_, add_duration(get_monotonic_time() + protocol::kTerminationGraceNs, grace_ns));
   }
-  for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
+  if (signal == agent::get_forwarded_sigterm()) return;
+  for (const auto& [process, index] : hosts_by_process_)
+    ::kill(process, signal == SIGTERM ? agent::get_forwarded_sigterm() : signal);
 }
 
 void Launcher::reap_agents() {

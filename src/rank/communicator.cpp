@@ -100,7 +100,9 @@ std::string Communicator::get_algorithm_name() const {
   protocol::JobRequestWord& word = state_->get_epoch().get_region().get_job_request();
   // An unconditional store would move the cache line between the cores in each batch.
   if (!word.is_polled.load(std::memory_order_relaxed)) word.is_polled.store(true, std::memory_order_relaxed);
-  return word.request.load(std::memory_order_relaxed);
+  const JobRequest request = word.request.load(std::memory_order_relaxed);
+  if (request != JobRequest::kNone) word.is_observed.store(true, std::memory_order_relaxed);
+  return request;
 }
 
 void Communicator::declare_job_complete() noexcept { state_->declare_job_complete(); }

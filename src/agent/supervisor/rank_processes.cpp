@@ -233,11 +233,11 @@ bool RankProcesses::has_blocked_rank(bool is_job_stopping) const {
   });
 }
 
-bool RankProcesses::would_sigterm_kill_a_rank() const {
-  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
+bool RankProcesses::has_process_with_sigterm_handler(bool has_handler) const {
+  return std::ranges::any_of(ranks_by_process_, [&](const auto& entry) {
     const pid_t connected_process = agent_.get_process(entry.second).value_or(entry.first);
-    return !has_signal_handler(entry.first, SIGTERM) ||
-           (connected_process != entry.first && !has_signal_handler(connected_process, SIGTERM));
+    return has_signal_handler(entry.first, SIGTERM) == has_handler ||
+           (connected_process != entry.first && has_signal_handler(connected_process, SIGTERM) == has_handler);
   });
 }
 

@@ -54,7 +54,8 @@ class RankProcesses {
   [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
   // A rank has ended, and the kernel makes no progress with its exit. abandon_blocked_ranks() updates it.
   [[nodiscard]] bool has_blocked_rank(bool is_job_stopping) const;
-  [[nodiscard]] bool would_sigterm_kill_a_rank() const;
+  [[nodiscard]] bool would_sigterm_kill_a_rank() const { return has_process_with_sigterm_handler(false); }
+  [[nodiscard]] bool has_sigterm_handler() const { return has_process_with_sigterm_handler(true); }
   // Signals the agent's process group and the ranks' connected processes. SIGKILL also reaches all groups of
   // find_signal_targets, and a termination signal all but those of a connected process's own descendants.
   void signal_ranks(int signal);
@@ -81,6 +82,8 @@ class RankProcesses {
   void kill_rank(int rank, pid_t process) const;
   void kill_connected_process(int rank) const;
   void forget_empty_groups();
+  // Among the started and the connected processes.
+  [[nodiscard]] bool has_process_with_sigterm_handler(bool has_handler) const;
 
   Agent& agent_;
   const HangPolicy& hang_policy_;

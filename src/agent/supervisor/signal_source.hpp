@@ -15,6 +15,10 @@ constexpr bool is_termination_signal(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
 }
 
+// A launcher passes SIGTERM on as this signal. An agent that gets SIGTERM itself thus knows that the sender has not
+// addressed only the launcher.
+inline int get_forwarded_sigterm() { return SIGRTMIN; }
+
 // Whether a termination signal is blocked, and has not been read from a SignalSource.
 bool is_termination_signal_pending();
 
@@ -28,7 +32,8 @@ class SignalSource {
   SignalSource() {
     sigset_t signals;
     ::sigemptyset(&signals);
-    for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE}) {
+    for (const int signal :
+         {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE, get_forwarded_sigterm()}) {
       struct sigaction action {};
       ::sigaction(signal, nullptr, &action);
       if (signal != SIGHUP || action.sa_handler != SIG_IGN) ::sigaddset(&signals, signal);  // As under nohup.

@@ -101,8 +101,10 @@ void Supervisor::read_signals() {
     if (::getppid() != context_.launcher) ranks_.signal_ranks(SIGKILL);
     if (*signal == SIGCHLD) {
       while (const std::optional<RankExit> rank_exit = ranks_.reap_rank()) on_rank_exit(*rank_exit);
+    } else if (*signal == get_forwarded_sigterm()) {
+      termination_.on_termination_signal(get_monotonic_time(), SIGTERM, ranks_.has_sigterm_handler());
     } else if (is_termination_signal(*signal)) {
-      termination_.on_termination_signal(get_monotonic_time(), *signal);
+      termination_.on_termination_signal(get_monotonic_time(), *signal, /*may_reach_ranks=*/true);
     } else {
       ranks_.signal_ranks(*signal);
     }

@@ -45,6 +45,7 @@ class AgentCore {
   void record_relocation(Nanoseconds now, Relocation relocation);
   // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.
   void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
+  void set_may_complete(Nanoseconds now, bool may_complete) { tracker_.set_may_complete(now, may_complete); }
   // Makes the action kStop on all hosts.
   void request_stop(Nanoseconds now) { tracker_.request_stop(now); }
   // After on_tick, at least once a second. Without it, no rank moves only to save time.

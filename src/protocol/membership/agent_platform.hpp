@@ -61,6 +61,8 @@ class EpochDriver {
   virtual void publish_drain() {}
   // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
   [[nodiscard]] virtual bool is_action_polled() const { return false; }
+  // Such a rank has also received an action.
+  [[nodiscard]] virtual bool is_action_observed() const { return false; }
   // A rank of this host raises `signal`.
   [[nodiscard]] virtual bool has_loop_signal(LoopSignal /*signal*/) const { return false; }
   // Asks the stages of a subgroup whether they can finish without this host.

@@ -28,6 +28,10 @@ void ConditionTracker::request_drain(Nanoseconds now) {
   deadline_ = now;
 }
 
+void ConditionTracker::set_may_complete(Nanoseconds now, bool may_complete) {
+  if (std::exchange(condition_.may_complete, may_complete) != may_complete) deadline_ = now;
+}
+
 void ConditionTracker::request_stop(Nanoseconds now) {
   condition_.is_stop_requested = true;
   acknowledgement_time_ = std::min(acknowledgement_time_, now);
@@ -173,7 +177,8 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
     acknowledgement_time_ = now_;
   }
   if (action_ != JobAction::kStop) {
-    action_ = condition_.is_terminating() && job.get_termination() ? JobAction::kStop : directive.action;
+    const bool needs_epoch = condition_.is_stop_requested || (condition_.is_draining && !condition_.may_complete);
+    action_ = needs_epoch && job.get_termination() ? JobAction::kStop : directive.action;
   }
   if (action_ != JobAction::kStop && condition_.is_terminating() &&
       (!formation.get_membership() || has_reached(add_duration(acknowledgement_time_, kAcknowledgementTimeoutNs)))) {

@@ -14,6 +14,7 @@ class ConditionTracker {
   explicit ConditionTracker(const FormationOptions& options) : options_(options), release_(options.set_registry) {}
 
   void request_drain(Nanoseconds now);
+  void set_may_complete(Nanoseconds now, bool may_complete);  // See HostCondition.
   void request_stop(Nanoseconds now);
   void record_crash(Nanoseconds now, int job_rank);
   void set_disk_blocked(Nanoseconds now, bool is_blocked);

@@ -72,6 +72,8 @@ struct SpeedReport {
 
 struct HostCondition {
   bool is_draining = false;  // The host is terminating. It must get no ranks, and its own must move.
+  bool may_complete =
+      false;  // With is_draining: its ranks can still succeed here, so another rank's success is no reason to stop.
   bool is_stop_requested = false;
   // The agent knew of the stop before it knew of any failure. Ranks learn of a stop only from an agent, so if no host
   // has this, no failure follows from the stop.
@@ -97,7 +99,7 @@ struct HostCondition {
   static auto get_fields(auto& self) {
     return std::tuple_cat(
         std::tuple(pack_flags(self.is_draining, self.is_stop_requested, self.is_epoch_running, self.has_timed_out,
-                              self.has_stop_preceded_failure),
+                              self.has_stop_preceded_failure, self.may_complete),
                    pack_flags(self.has_failed_disk, self.has_data_sets, self.is_in_stage, self.is_in_loop,
                               self.needs_idle_hosts),
                    OmittedIfDefault(self.release)),

@@ -195,6 +195,12 @@ void PlacementPolicy::observe_hosts(const PollResult& poll_result) {
 bool PlacementPolicy::decide_drain(const PollResult& poll_result, PolicyDecision& decision) {
   decision.directive.draining_host_ids.assign(draining_ids_.begin(), draining_ids_.end());
   if (draining_ids_.empty() || stop_time_ != kNever) return false;
+  // No rank can move once one has exited, but the others may be about to exit too.
+  const auto may_complete = [](const HostResponse* response) {
+    return response->state.condition.is_draining && response->state.condition.may_complete;
+  };
+  if (poll_result.is_terminated && std::ranges::count_if(poll_result.hosts, may_complete) == std::ssize(draining_ids_))
+    return false;
   const auto is_draining = [this](const Peer& peer) { return draining_ids_.contains(peer.host_id); };
   const bool is_stop_certain = poll_result.is_terminated || membership_.initial_rank_counts.empty() ||
                                std::ranges::all_of(membership_.hosts, is_draining);

@@ -64,6 +64,7 @@ struct alignas(kCacheLineBytes) PublishedProgress {
 struct JobRequestWord {
   std::atomic<JobRequest> request;     // Written by the agent.
   std::atomic<bool> is_polled;         // A rank of this host has read `request` in this epoch.
+  std::atomic<bool> is_observed;       // Likewise, and it was not kNone.
   std::atomic<bool> is_host_draining;  // Written by the agent.
 };
 

@@ -92,17 +92,36 @@ void HostTermination::abandon_host(Nanoseconds now, const TerminationReason& rea
 // HostCondition::has_stop_preceded_failure.
 bool HostTermination::may_follow_from_signal(const RankExit& rank_exit, ConnectionState connection) const {
   if (rank_exit.exit_status == kStoppedExitStatus) return phase_ == Phase::kRunning;
-  if (rank_exit.exit_status == 0 || phase_ >= Phase::kStopping || has_job_failed_ || has_declared_) return false;
+  if (rank_exit.exit_status == 0) return phase_ == Phase::kDraining && !were_ranks_signalled_ && !has_declared_;
+  if (phase_ >= Phase::kStopping || has_job_failed_ || has_declared_) return false;
   const bool has_left_failed_epoch =
       job_.get_epoch_membership() != nullptr && !job_.has_left_running_epoch(rank_exit.rank);
   return has_left_failed_epoch &&
          find_restart_refusal(options_.restart_policy, rank_exit, connection, job_.get_termination().has_value());
 }
 
+// A rank also learns of a drain from poll_job_request(), or from a call that fails. It may then exit with status 0
+// although its work is incomplete.
+bool HostTermination::may_answer_drain() const {
+  const EpochDriver* const epoch = job_.get_epoch();
+  if (epoch != nullptr && epoch->is_action_observed() && !formation_.get_directive().draining_host_ids.empty())
+    return true;
+  return phase_ == Phase::kDraining && (epoch == nullptr || epoch->is_frozen());
+}
+
+bool HostTermination::may_complete_drain(Nanoseconds now) const {
+  return phase_ == Phase::kDraining && !were_ranks_signalled_ && !has_job_failed_ && platform_.has_assigned_ranks() &&
+         (now < completion_deadline_ || !platform_.find_incomplete_rank());
+}
+
 void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, ConnectionState connection) {
   RANKSCAN_ASSERT(!exit_ && !deferred_exits_.contains(rank_exit.rank));
   // A rank that has obeyed a stop has not failed, and no tick may have seen that stop yet.
   follow_job(now);
+  if (rank_exit.exit_status == 0 && phase_ < Phase::kStopping && !formation_.get_declared_outcome() && !has_declared_ &&
+      may_answer_drain()) {
+    terminate_ranks(now, Phase::kStopping, SIGTERM);
+  }
   if (may_follow_from_signal(rank_exit, connection)) {
     deferred_exits_[rank_exit.rank] = {rank_exit, connection, now + kSignalSkewNs};
   } else {
@@ -132,7 +151,8 @@ void HostTermination::resolve_rank_exit(Nanoseconds now, const RankExit& rank_ex
     restart_rank(rank, true);
   } else if (rank_exit.exit_status == 0 || phase_ == Phase::kStopping) {
     // A program may answer SIGTERM by exiting with status 0, although its work is incomplete.
-    if (rank_exit.exit_status == 0 && !is_signalled) platform_.record_rank_success(rank);
+    const bool may_have_answered = phase_ == Phase::kDraining ? were_ranks_signalled_ : is_signalled;
+    if (rank_exit.exit_status == 0 && !may_have_answered) platform_.record_rank_success(rank);
     terminate_job(now, {.message = message, .is_stop = phase_ == Phase::kStopping});
   } else if (has_declared_) {
     platform_.print_warning(message + " after the job was complete");
@@ -155,7 +175,7 @@ void HostTermination::resolve_rank_exit(Nanoseconds now, const RankExit& rank_ex
   }
 }
 
-void HostTermination::on_termination_signal(Nanoseconds now, int signal) {
+void HostTermination::on_termination_signal(Nanoseconds now, int signal, bool may_reach_ranks) {
   if (signal != SIGTERM) {
     signal_ = signal;
     terminate_ranks(now, Phase::kInterrupted, signal);
@@ -164,7 +184,10 @@ void HostTermination::on_termination_signal(Nanoseconds now, int signal) {
   if (phase_ == Phase::kInterrupted) return;
   signal_ = signal;
   enter_phase(std::max(phase_, Phase::kDraining));
-  record_signalled_ranks();
+  if (may_reach_ranks || options_.has_one_launcher) record_signalled_ranks();
+  completion_deadline_ =
+      std::min(completion_deadline_, add_duration(now, get_release_timeout(options_.grace_period_ns)));
+  core_.set_may_complete(now, may_complete_drain(now));
   schedule_kill(now, options_.grace_period_ns);
   platform_.continue_stopped_ranks();
   if (options_.has_one_launcher && platform_.is_launcher_terminating()) {
@@ -257,6 +280,7 @@ void HostTermination::on_tick(Nanoseconds now) {
   if (!exit_) {
     follow_job(now);
     resolve_deferred_exits(now);
+    core_.set_may_complete(now, may_complete_drain(now));
   }
   run_signal_timers(now);
   if (exit_) return;
@@ -354,7 +378,7 @@ Nanoseconds HostTermination::get_next_deadline() const {
   Nanoseconds deadline =
       std::min({get_deferred_sigterm_time(), sigterm_time_, kill_time_.value_or(kNever), get_silent_host_deadline()});
   for (const auto& [rank, deferred] : deferred_exits_) deadline = std::min(deadline, deferred.deadline);
-  if (has_ranks()) return deadline;
+  if (has_ranks()) return std::min(deadline, core_.get_condition().may_complete ? completion_deadline_ : kNever);
   const bool awaits_outcome = phase_ != Phase::kInterrupted && !job_.is_awaiting_ranks();
   return std::min({deadline, exit_time_, awaits_outcome ? get_outcome_deadline() : kNever});
 }

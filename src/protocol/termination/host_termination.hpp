@@ -14,6 +14,9 @@ namespace rankscan::protocol {
 // The time from a termination signal to SIGKILL, unless --grace-period applies.
 inline constexpr Nanoseconds kTerminationGraceNs = 2'000'000'000;
 
+// For how long a drain waits for the ranks before it stops the job. The rest of the grace period is for that stop.
+constexpr Nanoseconds get_release_timeout(Nanoseconds grace_period_ns) { return grace_period_ns / 5 * 3; }
+
 struct TerminationOptions {
   RestartPolicy restart_policy;
   Nanoseconds grace_period_ns = kTerminationGraceNs;  // From SIGTERM or a stop to SIGKILL.
@@ -55,8 +58,9 @@ class HostTermination {
   void on_ranks_assigned(const std::vector<int>& ranks);
   // A rank states that the work of the whole job is complete. `message` becomes that of the outcome.
   void on_declaration(const std::string& message);
-  // SIGTERM drains the host, and any other signal interrupts it.
-  void on_termination_signal(Nanoseconds now, int signal);
+  // SIGTERM drains the host, and any other signal interrupts it. `may_reach_ranks` is false if no rank can answer that
+  // signal, because it was sent only to the launcher, and would kill each rank.
+  void on_termination_signal(Nanoseconds now, int signal, bool may_reach_ranks);
   // No further epoch can form. `reason` fails the job unless its exit status is 0.
   void terminate_job(Nanoseconds now, const TerminationReason& reason);
   // The same, and the host starts no further rank.
@@ -103,6 +107,8 @@ class HostTermination {
   void report_result(Nanoseconds now);
   bool should_exit(Nanoseconds now);
   [[nodiscard]] bool may_follow_from_signal(const RankExit& rank_exit, ConnectionState connection) const;
+  [[nodiscard]] bool may_answer_drain() const;
+  [[nodiscard]] bool may_complete_drain(Nanoseconds now) const;
   [[nodiscard]] JobOutcome make_result() const;
   [[nodiscard]] HostExit make_exit() const;
   [[nodiscard]] Nanoseconds get_deferred_sigterm_time() const;
@@ -122,6 +128,7 @@ class HostTermination {
   bool has_declared_ = false;                                  // A rank of this host has declared the job complete.
   bool has_job_failed_ = false;
   std::map<int, DeferredExit> deferred_exits_;  // By rank.
+  Nanoseconds completion_deadline_ = kNever;    // Until then a drain waits for ranks that cannot move any more.
   Nanoseconds stop_time_ = kNever;              // The start of a stop whose SIGTERM has not been sent.
   Nanoseconds sigterm_time_ = kNever;           // For the ranks of a failed job.
   std::optional<Nanoseconds> kill_time_;

@@ -329,17 +329,36 @@ TEST_F(ClusterFinishedLoop, ARebootOfBothHostsOfACopySetFailsTheJob) {
   expect_exit_status({1, 2}, 1);
 }
 
-using KnownIssueFinishedLoop = ClusterFinishedLoop;
+// The ranks exit with status 0, and without a declaration.
+class DrainInOnFinish : public ClusterFinishedLoop {
+ protected:
+  void drain_host(const std::vector<std::string>& names) {
+    start_program(3, names, "--takeover-after auto");
+    ASSERT_TRUE(wait_for_log(0, "on_finish has begun on 3 hosts", 2));
+    signal_launcher(2, SIGTERM);
+    ASSERT_TRUE(wait_until([&] { return !read_status(0).at("draining_hosts").empty(); }));
+  }
+};
 
-// The ranks exit without a declaration, and status 0 of a signalled host's ranks is no success.
-TEST_F(KnownIssueFinishedLoop, ADrainDuringOnFinishDoesNotStopTheJob) {
-  start_program(3, {"request"}, "--takeover-after auto");
-  ASSERT_TRUE(wait_for_log(0, "on_finish has begun on 3 hosts", 2));
-  signal_launcher(2, SIGTERM);
+TEST_F(DrainInOnFinish, DoesNotStopTheJob) {
+  ASSERT_NO_FATAL_FAILURE(drain_host({"gated"}));
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+}
+
+TEST_F(DrainInOnFinish, StopsTheJobIfARankHasSeenItAndExitsInsteadOfRecovering) {
+  ASSERT_NO_FATAL_FAILURE(drain_host({"gated", "request"}));
   ASSERT_TRUE(wait_for_log(0, "the loop has returned", 2));
   open_gate();
-  const int exit_status = wait_for_exit(0).exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 143");
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+// A scheduler signals all processes, and so the agent too.
+TEST_F(DrainInOnFinish, StopsTheJobIfTheRanksMayHaveGotTheSignalToo) {
+  ASSERT_NO_FATAL_FAILURE(drain_host({"gated"}));
+  ::kill(find_descendants(get_launcher(2).get_pid()).at(0), SIGTERM);
+  open_gate();
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
 }
 
 TEST_F(ClusterFinishedLoop, ADrainOfTheLastCopyStopsTheJob) {

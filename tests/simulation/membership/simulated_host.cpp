@@ -440,7 +440,7 @@ void SimulatedHost::mislead_detector(std::uint16_t port, Nanoseconds duration_ns
 void SimulatedHost::request_drain() {
   job_.trace_event(fmt::format("drain port {}", command_.port));
   memory_.result.termination_signal = SIGTERM;
-  termination_.on_termination_signal(job_.get_time(), SIGTERM);
+  termination_.on_termination_signal(job_.get_time(), SIGTERM, job_.get_program().has_sigterm_handler);
   job_.wake_agent(command_.port);
 }
 

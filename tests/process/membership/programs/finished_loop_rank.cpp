@@ -4,7 +4,8 @@
 // - declare: It declares the job complete at its end.
 // - early: Only rank 0 waits for GATE.
 // - finish: Rank 0 waits for GATE in on_finish too.
-// - request: Rank 0 waits in on_finish for GATE or a request of the job.
+// - gated: Rank 0 waits in on_finish for GATE, and all ranks report on_finish.
+// - request: With "gated", a request of the job also ends that wait.
 // - hold: The subgroup waits in on_start until that file is gone.
 // - later: It waits for GATE in a stage of tasks in on_finish, and the loop then checks its output.
 // - linger: A rank that has failed waits for a signal instead of exiting.
@@ -88,11 +89,11 @@ class Program {
         if (communicator.rank() == 0) wait_for_gate();
       };
     }
-    if (has_option("request")) {
+    if (has_option("gated")) {
       options.on_finish = [&](auto& /*summary*/, auto /*carry*/) {
         fmt::print("on_finish has begun on {} hosts\n", communicator.get_host_count());
         while (communicator.rank() == 0 && !exists(gate_) &&
-               communicator.poll_job_request() == rankscan::JobRequest::kNone) {
+               (!has_option("request") || communicator.poll_job_request() == rankscan::JobRequest::kNone)) {
           ::usleep(kPollIntervalUs);
         }
       };
