@@ -8,6 +8,7 @@
 
 #include "cli/replay_extensions.hpp"
 #include "launcher/launcher.hpp"
+#include "launcher/stall_watchdog.hpp"
 #include "replay/worker/launcher_export.hpp"
 
 namespace rankscan::cli {
@@ -36,7 +37,11 @@ int launch_program(const job::LaunchOptions& options, const std::vector<std::str
   const replay::ReplayMonitor monitor(0);
   ::setenv(kMonitorVariable, monitor.get_path().c_str(), 1);
   const std::string directory = find_export_directory(arguments);
-  const replay::LauncherExport launcher_export({.export_directory = directory});
+  const replay::ReplayConfig config{.export_directory = directory};
+  launcher::StallWatchdog watchdog(config.io_timeout_ns, "the I/O timeout");
+  if (!directory.empty()) watchdog.start_watching("an access to " + directory);
+  const replay::LauncherExport launcher_export(config);
+  watchdog.stop_watching();
   const int exit_status = launcher::run_launcher(options, arguments, make_summary_extensions(monitor.get_path()));
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
   if (exit_status != EXIT_SUCCESS || !summary || monitor.get_progress().audit_id == summary->marker.get_audit_id()) {

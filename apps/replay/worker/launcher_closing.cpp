@@ -66,6 +66,7 @@ std::vector<std::string> list_currencies(std::span<const BookRow> books) {
 std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
                             const std::function<InputConfig()>& prepare_input) try {
   print_diagnostic(fmt::format("the job is complete; recomputing the books with a sequential replay, for {}", option));
+  // The threads of a conversion poll, so the launcher does not see their stall.
   set_io_timeout(std::chrono::nanoseconds(config.io_timeout_ns));
   const InputConfig input = prepare_input();
   const Snapshot result = replay_sequentially(input, config.surcharge, agreed.step_count);
