@@ -102,7 +102,7 @@ class EarlyExport::Writer {
     ::pthread_setname_np(::pthread_self(), "early-export");
     const EarlyExportOptions& options = state_->options;
     // A committed export keeps its files.
-    if (read_export_marker(options.export_directory)) return;
+    if (fs::exists(options.export_directory / kExportMarkerName)) return;
     std::optional<SavedOutput> output;
     if (!wait_until([&] { return (output = loop::open_running_output(options.output_directory)).has_value(); })) return;
     const std::vector<OutputRange> ranges = list_own_ranges(*output, state_->grid, share_.partitions);

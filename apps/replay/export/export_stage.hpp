@@ -23,8 +23,8 @@ struct ExportOptions {
   std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
   std::uint64_t attempt_number = 0;
-  // It runs in the on_finish of a loop that checks its output, so a RecoveryRequest restores a part without a copy.
-  bool can_restore_output = false;
+  // Called on all ranks before the export fails for output without a readable copy. It may throw a RecoveryRequest.
+  std::function<void(const std::string& error)> on_lost_output{};
   // Collective: what the marker also vouches for. It is called again if files are lost and written again.
   std::function<void()> before_marker{};
   // Called in the process that runs this host's tasks, before that writes the marker.

@@ -362,6 +362,12 @@ class ReplayWorker {
     throw std::runtime_error("--verify: the result differs from that of the sequential replay: " + *difference);
   }
 
+  // The loop's next attempt restores or recomputes what is missing, but does not notice every unreadable file.
+  void request_restoration(const std::string& error) {
+    constexpr int kMaxRestorationCount = 3;
+    if (++restoration_count_ <= kMaxRestorationCount) throw RecoveryRequest(error);
+  }
+
   // The marker follows the closing file, so that it shows a complete night.
   ExportSummary export_result(std::function<void()> write_closing_file) {
     const std::array<std::filesystem::path, 1> directories{config_.output_directory};
@@ -374,7 +380,7 @@ class ReplayWorker {
                            .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
                            .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
                            .attempt_number = communicator_.get_recovery_count(),
-                           .can_restore_output = true,
+                           .on_lost_output = std::bind_front(&ReplayWorker::request_restoration, this),
                            .before_marker = std::move(write_closing_file),
                            .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); },
                            .early_export = early_export_ ? &*early_export_ : nullptr});
@@ -417,6 +423,7 @@ class ReplayWorker {
   bool is_timer_started_ = false;
   bool is_reporter_ = false;
   bool is_complete_ = false;
+  int restoration_count_ = 0;
   std::uint64_t reported_attempt_id_ = 0;
   std::optional<std::uint64_t> started_recovery_count_;
   std::uint64_t earlier_sent_bytes_ = 0;         // Before the latest recovery.
