@@ -36,7 +36,7 @@ add_header_subset(rankscan_support
   base/duration.hpp
   base/field_codec.hpp base/hash_avx2.hpp base/instruction_set.hpp base/prefetch.hpp base/rank_placement.hpp
   base/time.hpp
-  loop/output/running_output.hpp
+  context/failed_disk.hpp loop/output/running_output.hpp
   system/clock.hpp system/cpu_quota.hpp system/detached_task.hpp system/diagnostic.hpp system/file.hpp
   system/host_error.hpp system/io_deadline.hpp system/io_watchdog.hpp system/path_operations.hpp
   system/file_descriptor.hpp system/file_io.hpp system/probe_process.hpp system/process_info.hpp system/random_id.hpp

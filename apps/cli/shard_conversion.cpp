@@ -21,6 +21,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/resolved_input.hpp"
 #include "replay/input/work_directory.hpp"
+#include "replay/job_size.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 #include "replay/worker/notice_channel.hpp"
 #include "system/diagnostic.hpp"
@@ -96,6 +97,7 @@ replay::IngestedInput write_shards(Communicator& communicator, const replay::Tra
                                 .partition_count = shards.partition_count,
                                 .copy_count = shards.copy_count,
                                 .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
+  options.max_row_memory_bytes = replay::find_row_memory_limit(communicator);
   options.on_copies_compared = std::move(on_copies_compared);
   options.completes_commit = completes_commit;
   options.has_given_step_count = shards.step_count != 0;

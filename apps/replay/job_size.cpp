@@ -8,6 +8,7 @@
 #include <functional>
 #include <string>
 
+#include "context/failed_disk.hpp"
 #include "rankscan/affine.hpp"
 #include "replay/input/input_error.hpp"
 #include "system/process_info.hpp"
@@ -107,6 +108,10 @@ std::uint64_t read_available_memory(const std::filesystem::path& root) {
     }
   }
   return available_bytes;
+}
+
+std::optional<std::uint64_t> find_row_memory_limit(Communicator& communicator) {
+  return detail::has_failed_disk(communicator) ? std::optional(read_available_memory() / 2) : std::nullopt;
 }
 
 }  // namespace rankscan::replay

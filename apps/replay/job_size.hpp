@@ -5,6 +5,9 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+
+#include "rankscan/communicator.hpp"
 
 namespace rankscan::replay {
 
@@ -37,5 +40,7 @@ void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::
 // The least of the memory that the kernel reports as available and the limits of this process's control groups.
 // `root` is where /proc and /sys are.
 [[nodiscard]] std::uint64_t read_available_memory(const std::filesystem::path& root = "/");
+// IngestOptions::max_row_memory_bytes for this host.
+[[nodiscard]] std::optional<std::uint64_t> find_row_memory_limit(Communicator& communicator);
 
 }  // namespace rankscan::replay

@@ -166,7 +166,8 @@ struct OpenDataSetOptions {
   // partition counts.
   std::optional<RunIdentity> identity{};
   // If the set is committed but no host has some partition: wait for such a host up to the recover timeout, and then
-  // throw Error(kUnavailable), instead of returning nullopt.
+  // throw Error(kUnavailable), instead of returning nullopt. It also waits if no host has the commit record while a
+  // host has no ranks.
   bool waits_for_partitions = false;
   // As in TaskOptions. Two calls of a program need different names, identities or directories. A restarted rank that
   // omits a call needs one of the first two.

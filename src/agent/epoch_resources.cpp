@@ -66,6 +66,9 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
       is_job_communicator_ && options.network.spans_machines &&
       (!membership.idle_hosts.empty() || std::ranges::any_of(membership.former_hosts, may_return) ||
        std::ranges::count_if(config.host_ids, has_node_rank) < options.host_count);
+  const protocol::HostPenalty penalty = membership.policy.get_penalty(membership.hosts[host].host_id);
+  resources.has_failed_disk =
+      penalty.quarantine_ns > 0 && penalty.quarantine_reason == protocol::EvictionReason::kFailedDisk;
   return config;
 }
 

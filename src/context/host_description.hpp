@@ -14,6 +14,8 @@ struct HostResources {
   std::bitset<1024> cores;  // Those that this host may use, if their indices fit. A rank can be bound to one of them.
   Nanoseconds recover_timeout_ns = kNever;
   bool has_absent_hosts = false;  // A machine with a node rank, or a spare that has joined, has no ranks.
+  // The job has evicted this host for its disk, and has recalled it for its files. It runs tasks, but stores nothing.
+  bool has_failed_disk = false;
 };
 
 struct HostDescription {

@@ -25,8 +25,12 @@ enum class LoopSignal : std::uint8_t {
   kInStage,      // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
   kHasDataSets,  // The rank has opened or committed one.
   kSupervised,   // See SupervisedScope.
+  // With kDiskFailure: a thread is blocked, so the rank may be unable to end the epoch for its eviction.
+  kIoTimeout,
+  // With kNeedsIdleHosts: the wait is for the input of a task, which even a host with a failed disk can run.
+  kNeedsTaskInput,
 };
-inline constexpr std::size_t kLoopSignalCount = 8;
+inline constexpr std::size_t kLoopSignalCount = 10;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {

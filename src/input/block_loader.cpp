@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/field_codec.hpp"
+#include "input/awaited_read.hpp"
 #include "input/linked_stop_source.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
@@ -322,7 +323,8 @@ bool BlockLoader::load_partitions(PartitionRange partitions, StepRange steps, Lo
     const WatchedOperation operation(kReadVerb, path_, io_timeout_);
     return pieces.read_locally(*files_->get_catalog());
   };
-  if (!read_locally() && !read_from_any_host(pieces, buffers, true, stop_token)) return false;
+  if (!read_locally() && !read_from_any_host(pieces, buffers, AwaitedRead::find_current() == nullptr, stop_token))
+    return false;
   blocks.resize(partitions.get_length());
   pieces.merge_pieces(blocks);
   return true;

@@ -93,7 +93,7 @@ class BlockLoader {
                                                             const std::stop_token& stop_token) const;
   // Sets `blocks` to the cells of each of `partitions` in `steps`, which are within one block. It does not read a piece
   // again that the previous call with `buffers` has read. It waits and throws as load_from_any_host does, and returns
-  // false after a stop request.
+  // false after a stop request. In the scope of an AwaitedRead it returns false instead of waiting.
   [[nodiscard]] bool load_partitions(PartitionRange partitions, StepRange steps, LoadBuffers& buffers,
                                      const std::stop_token& stop_token, std::vector<CellBlock>& blocks) const;
 

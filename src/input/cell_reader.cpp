@@ -6,6 +6,7 @@
 
 #include "input/linked_stop_source.hpp"
 #include "input/task_stop_token.hpp"
+#include "rankscan/recovery.hpp"
 #include "system/host_error.hpp"
 #include "system/io_deadline.hpp"
 
@@ -21,6 +22,8 @@ constexpr std::size_t kReadAheadBlockCount = 4;
 constexpr std::size_t kMinCachedBlockCount = 2 + kReadAheadBlockCount;
 constexpr std::size_t kMaxThreadCount = 4;
 constexpr std::chrono::milliseconds kStopPollInterval{20};
+// A shorter wait, as for one lost connection, is not worth a recovery.
+constexpr std::chrono::seconds kHandoverDelay{1};
 
 std::uint64_t choose_block_bytes(std::uint64_t partition_count) {
   return std::clamp(kBytesOfAllPartitions / partition_count, kMinBlockBytes, kMaxBlockBytes);
@@ -57,8 +60,10 @@ CellReader::~CellReader() { stop_source_.request_stop(); }
                 fmt::format("cannot read step {} of partition {}: the data set has {} steps and {} partitions", step,
                             partition, definition.step_count, definition.partition_count));
   }
-  if (scanner_ && timeout == kNoTimeout && scanner_->has_cell(step, partition))
-    return scan_cell(*scanner_, step, partition);
+  if (scanner_ && timeout == kNoTimeout && !has_scanner_failed_ && scanner_->has_cell(step, partition)) {
+    if (const std::optional<Bytes> cell = scan_cell(*scanner_, step, partition)) return cell;
+    has_scanner_failed_ = true;
+  }
   if (step < latest_steps_.begin || step >= latest_steps_.end) {
     latest_block_ = loader_->get_plan().find_block(step);
     latest_steps_ = loader_->get_plan().get_steps(latest_block_);
@@ -81,12 +86,13 @@ void CellReader::throw_if_removed() const {
   }
 }
 
-Bytes CellReader::scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const {
+std::optional<Bytes> CellReader::scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const {
   if (const std::optional<Bytes> cell = scanner.find_cell(step, partition)) return *cell;
   throw_if_removed();
   const LinkedStopSource stop_source(user_stop_token_, get_task_stop_token());
-  if (!scanner.load_window(step, partition, stop_source.get_token())) throw_stopped();
-  return scanner.find_cell(step, partition).value();
+  if (scanner.load_window(step, partition, stop_source.get_token())) return scanner.find_cell(step, partition).value();
+  if (stop_source.get_token().stop_requested()) throw_stopped();
+  return std::nullopt;
 }
 
 CellReader::Slot& CellReader::add_slot(std::uint64_t key) {
@@ -107,7 +113,12 @@ const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t blo
   while (!slot.block) {
     if (!slot.result.valid()) start_load(slot, partition, block, true);
     *slot.is_needed = true;
-    if (!wait_for_load(slot, deadline)) return nullptr;
+    if (AwaitedRead* const read = timeout == kNoTimeout ? AwaitedRead::find_current() : nullptr) {
+      if (!wait_for_load(slot, std::chrono::steady_clock::now() + kHandoverDelay))
+        hand_over_blocked_read(*read, partition, block);
+    } else if (!wait_for_load(slot, deadline)) {
+      return nullptr;
+    }
   }
   const CellBlock& loaded = *slot.block;
   cached_bytes_ += count_block_bytes(loaded);
@@ -118,6 +129,16 @@ const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t blo
     if (!slots_.contains(key)) start_load(add_slot(key), partition, next_block, false);
   }
   return &loaded;
+}
+
+void CellReader::hand_over_blocked_read(AwaitedRead& read, std::uint64_t partition, std::size_t block) const {
+  const std::string description = describe_unreachable_cell();
+  if (description.empty()) return;
+  // Only an open set gets the placement of the next epoch.
+  read.start_read([set = set_, loader = loader_, partition, block](const std::stop_token& stop_token) {
+    std::ignore = loader->load_from_any_host(partition, block, true, stop_token);
+  });
+  throw RecoveryRequest(description);
 }
 
 void CellReader::start_load(Slot& slot, std::uint64_t partition, std::size_t block, bool is_needed) {

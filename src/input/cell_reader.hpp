@@ -6,6 +6,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "input/awaited_read.hpp"
 #include "input/block_loader.hpp"
 #include "input/cell_scanner.hpp"
 #include "input/host_read_ahead.hpp"
@@ -38,11 +39,13 @@ class CellReader {
     return block * kMaxDataSetPartitionCount + partition;
   }
   void throw_if_removed() const;
-  Bytes scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const;
+  std::optional<Bytes> scan_cell(CellScanner& scanner, std::uint64_t step, std::uint64_t partition) const;
   Slot& add_slot(std::uint64_t key);
   const CellBlock* load_block(std::uint64_t partition, std::size_t block, std::chrono::nanoseconds timeout);
   void start_load(Slot& slot, std::uint64_t partition, std::size_t block, bool is_needed);
   bool wait_for_load(Slot& slot, std::chrono::steady_clock::time_point deadline);
+  // Throws RecoveryRequest if no host answers for any cell. The AwaitedRead then continues to read this block.
+  void hand_over_blocked_read(AwaitedRead& read, std::uint64_t partition, std::size_t block) const;
   void evict_blocks(std::uint64_t kept_key);
 
   std::shared_ptr<const DataSetState> set_;
@@ -53,6 +56,7 @@ class CellReader {
   LoadBuffers buffers_;
   std::optional<HostReadAhead> host_read_ahead_;
   std::optional<CellScanner> scanner_;
+  bool has_scanner_failed_ = false;  // It would have had to wait inside run_stage.
   std::unordered_map<std::uint64_t, Slot> slots_;
   std::deque<std::uint64_t> keys_;  // Of all slots, the oldest first.
   std::uint64_t cached_bytes_ = 0;

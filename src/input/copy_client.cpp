@@ -110,6 +110,23 @@ std::string CopyClient::describe_blocked_transfer() const {
   return entry == blocked_transfers_.end() ? std::string() : entry->second;
 }
 
+std::shared_ptr<storage::RestorationProgress> CopyClient::begin_restoration() {
+  auto progress = std::make_shared<storage::RestorationProgress>();
+  progress->record_progress();
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(restorations_, std::mem_fn(&std::weak_ptr<storage::RestorationProgress>::expired));
+  restorations_.push_back(progress);
+  return progress;
+}
+
+bool CopyClient::is_any_restoration_advancing() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(restorations_, [](const std::weak_ptr<storage::RestorationProgress>& weak_progress) {
+    const std::shared_ptr<storage::RestorationProgress> progress = weak_progress.lock();
+    return progress && progress->is_advancing();
+  });
+}
+
 BlockedTransfer::~BlockedTransfer() {
   if (!start_time_) return;
   const std::scoped_lock lock(client_.mutex_);

@@ -37,8 +37,9 @@ class CopyClient {
 
   // The description of any BlockedTransfer, or an empty string.
   [[nodiscard]] std::string describe_blocked_transfer() const;
-  // Of this process's CopyRestoration jobs.
-  [[nodiscard]] storage::RestorationProgress& get_restoration() noexcept { return restoration_; }
+  // For one CopyRestoration job, which counts as advancing from now on, until the result is destroyed.
+  [[nodiscard]] std::shared_ptr<storage::RestorationProgress> begin_restoration();
+  [[nodiscard]] bool is_any_restoration_advancing() const;
 
  private:
   friend class BlockedTransfer;
@@ -60,7 +61,7 @@ class CopyClient {
   std::multimap<protocol::Key, std::list<IdleStream>::iterator> idle_stream_index_;  // Equal keys have the same order.
   std::map<protocol::Key, Nanoseconds> failure_times_;
   std::map<const void*, std::string> blocked_transfers_;
-  storage::RestorationProgress restoration_;
+  std::vector<std::weak_ptr<storage::RestorationProgress>> restorations_;
 };
 
 // A transfer for which no host answers. The ranks' next round reports it, unless its description is empty.

@@ -33,16 +33,17 @@ void check_free_space(const storage::Directory& directory, const SetRecord& reco
 }  // namespace
 
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
-                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited) {
+                                    FragmentStore& store, std::vector<ChunkRange> missing,
+                                    storage::RestorationProgress* progress) {
   const std::stop_token& stop_token = placement->replacement_token;
   const auto store_fragment = [&](const FragmentView& fragment) {
     store.append_fragments(fragment.bytes, stop_token);
-    if (!is_awaited) remote.get_client().get_restoration().record_progress();
+    if (progress != nullptr) progress->record_progress();
   };
   PieceFetch fetch(remote, placement);
   BlockedTransfer blocked(remote.get_client());
   while (!fetch.ask_hosts(missing, false, store_fragment, stop_token) && !stop_token.stop_requested()) {
-    if (!is_awaited) {
+    if (progress != nullptr) {
       blocked.wait({}, kNever, stop_token);
       continue;
     }
@@ -56,17 +57,16 @@ std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::share
 }
 
 bool CopyRestoration::operator()(const storage::Directory& directory) const try {
-  storage::RestorationProgress& progress = remote->get_client().get_restoration();
   const auto record_end = [](storage::RestorationProgress* ended) { ended->record_end(); };
-  const std::unique_ptr<storage::RestorationProgress, decltype(record_end)> end_guard(&progress, record_end);
-  progress.record_progress();
+  const std::unique_ptr<storage::RestorationProgress, decltype(record_end)> end_guard(progress.get(), record_end);
+  progress->record_progress();
   std::vector<ChunkRange> missing = files->reload_catalog(directory)->list_missing_pieces(record->chunks, partitions);
   if (missing.empty()) return true;
   if (placement->replacement_token.stop_requested()) return false;
   options.must_synchronise ? publish_set_record(directory, *record) : directory.create();
   check_free_space(directory, *record, missing);
   FragmentStore store(options);
-  missing = copy_pieces(*remote, placement, store, std::move(missing), false);
+  missing = copy_pieces(*remote, placement, store, std::move(missing), progress.get());
   store.flush();
   files->reload_catalog(directory);
   return missing.empty();

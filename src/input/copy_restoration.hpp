@@ -13,9 +13,11 @@
 namespace rankscan::input {
 
 // Stores the `missing` pieces that other hosts have, and returns the rest. It waits for hosts that do not answer, until
-// the placement is outdated. With `is_awaited` the job shows that wait, which then ends with the recover timeout.
+// the placement is outdated. Without `progress`, a stage needs the pieces: the job then shows that wait, which ends
+// with the recover timeout.
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
-                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
+                                    FragmentStore& store, std::vector<ChunkRange> missing,
+                                    storage::RestorationProgress* progress = nullptr);
 
 // A job for a DirectoryWorker. It returns true if the host then has all of `partitions`. A fault only causes a warning.
 struct CopyRestoration {
@@ -25,6 +27,8 @@ struct CopyRestoration {
   std::shared_ptr<const SetPlacement> placement;
   PartitionSet partitions;
   StoreOptions options;
+  // It begins at once, because the worker may start after a loop's first poll.
+  std::shared_ptr<storage::RestorationProgress> progress = remote->get_client().begin_restoration();
 
   bool operator()(const storage::Directory& directory) const;
 };

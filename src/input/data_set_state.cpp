@@ -142,7 +142,6 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool s
   partitions.insert(placement->copies[layout.own_index].damaged);
   if (partitions.get_ranges().empty()) return {};
   const detail::HostResources& resources = layout.own_host.resources;
-  remote_->get_client().get_restoration().record_progress();  // The worker may start after the loop's first poll.
   return get_worker(resources).submit_job(
       CopyRestoration{files_, remote_, record_, placement, partitions, make_store_options(resources)});
 }

@@ -83,8 +83,9 @@ std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std:
 std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
                                       std::uint64_t partition_count, std::size_t copy_count, bool needs_running_host) {
   const auto host_count = static_cast<int>(layout.leaders.size());
-  const auto draining_count = static_cast<int>(std::ranges::count(layout.leaders, true, &HostLeader::is_draining));
-  const int candidate_count = static_cast<int>(std::min<std::size_t>(copy_count, host_count)) + draining_count;
+  const auto is_unsuitable = [](const HostLeader& leader) { return leader.is_draining || leader.has_failed_disk; };
+  const auto unsuitable_count = static_cast<int>(std::ranges::count_if(layout.leaders, is_unsuitable));
+  const int candidate_count = static_cast<int>(std::min<std::size_t>(copy_count, host_count)) + unsuitable_count;
   const std::vector<PartitionSet> running = list_running_partitions(layout, partition_count);
   const std::vector<std::uint64_t> boundaries = list_boundaries(copies);
   std::vector<PartitionSet> plan(host_count);
@@ -92,9 +93,10 @@ std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const 
   const std::vector<std::vector<std::size_t>> domains = list_failure_domains(layout, copies);
   const auto choose_hosts = [&](std::span<const int> hosts, std::span<const std::size_t> keys) {
     for (const int host : hosts) {
-      const bool is_leaving = layout.leaders[host].is_draining && draining_count < host_count;
+      const HostLeader& leader = layout.leaders[host];
+      const bool is_skipped = leader.has_failed_disk || (leader.is_draining && unsuitable_count < host_count);
       const auto has_same_key = [&](int other) { return keys[other] == keys[host]; };
-      if (chosen.size() < copy_count && !is_leaving && std::ranges::none_of(chosen, has_same_key))
+      if (chosen.size() < copy_count && !is_skipped && std::ranges::none_of(chosen, has_same_key))
         chosen.push_back(host);
     }
   };

@@ -29,7 +29,8 @@ struct HostLeader {
   int host_id = 0;  // As in messages.
   bool is_draining = false;
   ServerAddress server{};
-  std::uint64_t boot_hash = 0;  // Equal for the launchers of one machine.
+  std::uint64_t boot_hash = 0;   // Equal for the launchers of one machine.
+  bool has_failed_disk = false;  // See HostResources.
 };
 
 struct RankRun {
@@ -50,6 +51,10 @@ struct HostLayout {
   bool has_followers = false;  // This host has ranks besides its leader, and thus a deputy.
   detail::HostDescription own_host{};
 
+  [[nodiscard]] bool has_failed_disk() const { return leaders[own_index].has_failed_disk; }
+  [[nodiscard]] std::size_t count_storing_hosts() const {
+    return static_cast<std::size_t>(std::ranges::count(leaders, false, &HostLeader::has_failed_disk));
+  }
   // Returns leaders.size() if the process has left the job.
   [[nodiscard]] std::size_t find_host(std::uint64_t process_id) const {
     return static_cast<std::size_t>(std::ranges::find(leaders, process_id, &HostLeader::process_id) - leaders.begin());

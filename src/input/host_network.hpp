@@ -8,6 +8,7 @@
 
 #include "context/loop_reporter.hpp"
 #include "context/loop_state.hpp"
+#include "input/awaited_read.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
 #include "input/durable_sets.hpp"
@@ -28,6 +29,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
   [[nodiscard]] const std::shared_ptr<SetHistory>& get_set_history() const noexcept { return set_history_; }
   [[nodiscard]] const std::shared_ptr<SetRegistry>& get_set_registry() const noexcept { return set_registry_; }
+  [[nodiscard]] AwaitedRead& get_awaited_read() noexcept { return awaited_read_; }
   // True on a rank that has lost no election yet, and so may be a leader.
   [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
   // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
@@ -117,6 +119,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   std::optional<KeepaliveSender> keepalive_sender_;  // On a leader, for the hosts of the latest election.
   std::vector<std::weak_ptr<DataSetState>> sets_;    // In the order of their commits.
   DurableSets durable_sets_;
+  AwaitedRead awaited_read_;
   std::shared_ptr<LoopReporter> reporter_;
   std::shared_ptr<SetRegistry> set_registry_;  // It may be null.
   int output_copy_count_ = 0;

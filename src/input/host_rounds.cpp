@@ -78,7 +78,7 @@ bool HostRounds::poll_own_stop_request() {
 
 bool HostRounds::run_round(bool is_busy) {
   if (const std::optional<IoTimeout> timeout = find_io_timeout()) {
-    request_eviction(timeout->message);
+    request_eviction(timeout->message, /*is_printed=*/true);
     throw HostError(ETIMEDOUT, timeout->message);
   }
   poll_own_stop_request();
@@ -188,9 +188,10 @@ bool HostRounds::can_request_eviction() const {
          reporter_->find_eviction_request(options_.stage_key).value_or(recovery_count_) == recovery_count_;
 }
 
-void HostRounds::request_eviction(const std::string& fault) {
+void HostRounds::request_eviction(const std::string& fault, bool is_printed) {
   if (!can_request_eviction()) return;
-  if (!reporter_->find_eviction_request(options_.stage_key)) print_diagnostic(fmt::format("warning: {}", fault));
+  if (!is_printed && !reporter_->find_eviction_request(options_.stage_key))
+    print_diagnostic(fmt::format("warning: {}", fault));
   reporter_->request_eviction(options_.stage_key, recovery_count_);
   throw RecoveryRequest(fault);
 }

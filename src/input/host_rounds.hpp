@@ -110,9 +110,10 @@ class HostRounds {
   [[nodiscard]] bool can_request_eviction() const;
   // For an error of this host: throws RecoveryRequest, and the job then moves this host's ranks. It returns unless
   // can_request_eviction().
-  void request_eviction(const std::string& fault);
+  void request_eviction(const std::string& fault, bool is_printed = false);
   // The stage has succeeded on this host after all.
   void withdraw_eviction_request() { reporter_->withdraw_eviction_request(options_.stage_key); }
+  [[nodiscard]] const std::shared_ptr<LoopReporter>& get_reporter() const noexcept { return reporter_; }
   // Of the latest round.
   [[nodiscard]] JobRequest get_request() const noexcept { return request_; }
   [[nodiscard]] TaskActivity& get_activity() noexcept { return activity_; }

@@ -19,12 +19,13 @@ struct Candidate {
   int host_id = 0;
   bool is_draining = false;
   bool has_sets = false;
+  bool has_failed_disk = false;
   std::optional<ServerAddress> server{};
   std::uint64_t boot_hash = storage::get_boot_hash();
 
   static auto get_fields(auto& self) {
     return std::tie(self.host_index, self.priority, self.process_id, self.rank, self.host_id, self.is_draining,
-                    self.has_sets, self.server, self.boot_hash);
+                    self.has_sets, self.has_failed_disk, self.server, self.boot_hash);
   }
 };
 
@@ -54,7 +55,8 @@ Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::func
                           communicator.rank(),
                           state.storage_host.host_id,
                           layout.own_host.is_draining,
-                          own.has_sets};
+                          own.has_sets,
+                          layout.own_host.resources.has_failed_disk};
   if (own.was_leader && needs_servers) own_candidate.server = start_server();
   std::vector<Candidate> candidates =
       rounds.gather_values(own_candidate.priority != Priority::kNone ? std::optional(own_candidate) : std::nullopt);
@@ -74,11 +76,16 @@ Election elect_leaders(HostRounds& rounds, const Candidacy& own, const std::func
                                               candidate.host_id,
                                               candidate.is_draining,
                                               candidate.server.value_or(ServerAddress()),
-                                              candidate.boot_hash};
+                                              candidate.boot_hash,
+                                              candidate.has_failed_disk};
     }
     if (candidate.rank != communicator.rank()) continue;
     layout.is_leader = order == 0;
     layout.is_deputy = order == 1;
+  }
+  // If no other host is left, they must try to store the data.
+  if (layout.count_storing_hosts() == 0) {
+    for (HostLeader& leader : layout.leaders) leader.has_failed_disk = false;
   }
   layout.has_followers = candidate_counts[layout.own_index] > 1;
 

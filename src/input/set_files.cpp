@@ -95,6 +95,11 @@ void SetFiles::report_faults(const PieceReadState& state) {
   }
 }
 
+int SetFiles::count_damaged_files() const {
+  const std::scoped_lock lock(mutex_);
+  return static_cast<int>(reported_stems_.size());
+}
+
 std::shared_ptr<FragmentStore> SetFiles::open_store(const StoreOptions& options) {
   const std::scoped_lock lock(mutex_);
   if (!store_) store_ = std::make_shared<FragmentStore>(options);

@@ -36,6 +36,8 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   void set_damage_handler(DamageHandler handler);
   // Warns of the fault of `state`, and passes each of its damaged files to the handler, once in this process.
   void report_faults(const PieceReadState& state);
+  // Those that report_faults() has passed on.
+  [[nodiscard]] int count_damaged_files() const;
 
   // Keeps an open store.
   std::shared_ptr<FragmentStore> open_store(const StoreOptions& options);

@@ -136,8 +136,11 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 }
 
 bool CommunicatorState::report_io_timeout(bool has_timeout) {
-  io_timeout_signal_.reset();
-  if (has_timeout) io_timeout_signal_.emplace(loop_state_.reporter, LoopSignal::kDiskFailure);
+  if (std::exchange(has_io_timeout_, has_timeout) != has_timeout) {
+    for (const LoopSignal signal : {LoopSignal::kDiskFailure, LoopSignal::kIoTimeout}) {
+      loop_state_.reporter->add_to_count(signal, has_timeout ? 1 : -1);
+    }
+  }
   return has_other_hosts_;
 }
 

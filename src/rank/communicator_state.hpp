@@ -103,7 +103,7 @@ class CommunicatorState {
   Nanoseconds min_timeout_ns_ = 0;
   std::optional<ScopedLoopSignal> disk_failure_;
   std::atomic<bool> has_other_hosts_ = false;
-  std::optional<ScopedLoopSignal> io_timeout_signal_;   // Only the handler uses it.
+  bool has_io_timeout_ = false;                         // Only the handler uses it.
   std::optional<IoTimeoutHandler> io_timeout_handler_;  // Only for the job's communicator.
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "context/failed_disk.hpp"
 #include "rank/communicator_state.hpp"
 
 namespace rankscan::detail {
@@ -40,6 +41,10 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
 
 std::span<std::byte> Lane::get_host_memory() const {
   return communicator_.state_->get_epoch().get_region().get_host_memory();
+}
+
+bool has_failed_disk(Communicator& communicator) {
+  return Lane(communicator).describe_host().resources.has_failed_disk;
 }
 
 HostDescription Lane::describe_host() const {

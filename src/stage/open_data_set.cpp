@@ -156,6 +156,10 @@ class SetOpener {
 
   std::optional<SetResult> find_set(const input::LeaderContext& context) {
     const std::shared_ptr<const input::SetRecord> record = find_record(context);
+    if (!record && options_.waits_for_partitions && context.layout->own_host.resources.has_absent_hosts) {
+      context.wait_for_recovery(fmt::format("no reachable host has a committed data set in {}", directory_.native()),
+                                wait_deadline_);
+    }
     if (!record) return {};
     prepare_state(*record);
     const std::uint64_t set_id = context.group.broadcast_value(generate_random_id(), 0);

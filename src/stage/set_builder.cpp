@@ -16,6 +16,8 @@ namespace {
 
 // Ends a job whose files are removed as fast as it writes them.
 constexpr int kMaxRepairCount = 8;
+// A host whose disk has lost the cells this often is evicted, so that another one stores them.
+constexpr int kMaxLossCount = 3;
 
 // A host proves that it shares the first host's directory by seeing the file that this host has just created. Returns
 // its name, which is empty if the directory is read-only.
@@ -159,11 +161,18 @@ Result SetBuilder::wait_for_job(const input::LeaderContext& context, std::future
   }
 }
 
+// A host with a failed disk has no copy and gets none, so it skips `job`.
+template <typename Job, typename Result>
+Result SetBuilder::run_job(const input::LeaderContext& context, Job job, Result skipped_result) {
+  if (context.layout->has_failed_disk()) return skipped_result;
+  return wait_for_job(context, state_.get_worker(context.layout->own_host.resources).submit_job(std::move(job)));
+}
+
 // Collective: each leader runs `job` on its directory.
-template <typename Job>
-auto SetBuilder::gather_job_results(const input::LeaderContext& context, Job job) {
-  input::DirectoryWorker& worker = state_.get_worker(context.layout->own_host.resources);
-  return context.group.gather_values(wait_for_job(context, worker.submit_job(std::move(job))));
+template <typename Job, typename Result>
+std::vector<Result> SetBuilder::gather_job_results(const input::LeaderContext& context, Job job,
+                                                   Result skipped_result) {
+  return context.group.gather_values(run_job(context, std::move(job), std::move(skipped_result)));
 }
 
 void SetBuilder::examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
@@ -273,8 +282,9 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
                                    options_.resume,
                                    options_.replaces_other_set};
   const std::vector<DirectoryReport> reports = gather_job_results(
-      context, [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1, report = own_report,
-                history = context.network.get_set_history()](const storage::Directory& directory) mutable {
+      context,
+      [records, set, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1, report = own_report,
+       history = context.network.get_set_history()](const storage::Directory& directory) mutable {
         if (!history->wait_for_removal(directory.get_path(), report.own_origin_id, set.io_timeout)) {
           throw HostError(ETIMEDOUT,
                           fmt::format("the removal of a data set in {} exceeds the I/O timeout", directory.get_path()));
@@ -284,7 +294,8 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
         report.records = summarize_records(*records);
         if (needs_probe) report.probe_name = create_probe(directory, set.key, report.origin_id, set.is_durable);
         return report;
-      });
+      },
+      own_report);
   const std::string probe_name = reports.front().probe_name;
   // It is removed once all hosts have looked for it, and also after a refusal.
   const auto remove_probe = [&](input::DirectoryWorker* worker) {
@@ -314,7 +325,7 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
     directory.create();
     return directory.is_on_network_file_system();
   };
-  const bool may_be_shared = wait_for_job(context, state_.get_worker(layout.own_host.resources).submit_job(find_probe));
+  const bool may_be_shared = run_job(context, find_probe);
   const bool is_located = agree_on_sharing(context, may_be_shared, is_new && !log_->has_all_results());
   has_created_directory_ = has_created_directory_ || reports[is_shared_ ? 0 : layout.own_index].is_directory_absent;
   if (options_.is_durable && !is_shared_ && !is_committed_) {
@@ -383,7 +394,7 @@ std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::Hos
 }
 
 bool SetBuilder::verify_own_cells(const input::LeaderContext& context) {
-  if (is_verified_ || is_shared_ || !log_->has_all_results()) return true;
+  if (is_verified_ || is_shared_ || !log_->has_all_results() || context.layout->has_failed_disk()) return true;
   const auto verify_files = [files = state_.get_files()](const storage::Directory& directory) {
     return files->verify_files(directory, [](const std::string& /*stem*/) { return true; });
   };
@@ -394,6 +405,7 @@ bool SetBuilder::verify_own_cells(const input::LeaderContext& context) {
 // The read-back follows the inspection, so it covers all that the report counts.
 input::CopyReport SetBuilder::inspect_copies(const input::LeaderContext& context) {
   const auto run_inspection = [&] {
+    if (context.layout->has_failed_disk()) return input::CopyReport{state_.get_options().set_id};
     return wait_for_job(context, state_.start_inspection(context.layout->own_host.resources, record_));
   };
   input::CopyReport report = run_inspection();
@@ -464,7 +476,7 @@ auto SetBuilder::make_fetch_job(const input::HostLayout& layout, std::vector<inp
           placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
           partitions = missing_[layout.own_index]](const storage::Directory& directory) {
     return input::copy_pieces(*remote, placement, *store,
-                              files->reload_catalog(directory)->list_missing_pieces(chunks, partitions), true);
+                              files->reload_catalog(directory)->list_missing_pieces(chunks, partitions));
   };
 }
 
@@ -475,7 +487,7 @@ void SetBuilder::start_fetch_of_finished_tasks(const input::HostLayout& layout) 
     if (entry.state != TaskState::kFinished) continue;
     std::ranges::copy(input::decode_message<TaskOutput>(entry.result).chunks, std::back_inserter(chunks));
   }
-  if (!chunks.empty())
+  if (!chunks.empty() && !layout.has_failed_disk())
     state_.get_worker(layout.own_host.resources).submit_job(make_fetch_job(layout, std::move(chunks)));
 }
 
@@ -511,10 +523,10 @@ void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
   // A subgroup cannot gain a machine, although its job has more.
   const std::size_t copy_count = layout.is_subgroup ? std::min(options_.copy_count, layout.own_host.job_machine_count)
                                                     : count_required_copies(layout);
-  if (is_shared_ || is_committed_ || !options_.is_durable || layout.leaders.size() >= copy_count) return;
+  if (is_shared_ || is_committed_ || !options_.is_durable || layout.count_storing_hosts() >= copy_count) return;
   const std::string description = fmt::format(
       "the data set in {} needs copies on {} machines, but its ranks run on {}; use more, or a lower copy_count",
-      options_.directory.native(), copy_count, layout.leaders.size());
+      options_.directory.native(), copy_count, layout.count_storing_hosts());
   if (layout.is_subgroup) throw input::AgreedError(StatusCode::kInvalidArgument, description);
   context.wait_for_recovery(description, wait_deadline_);
 }
@@ -552,11 +564,18 @@ void SetBuilder::commit_set(const input::LeaderContext& context) {
                      });
 }
 
+void SetBuilder::report_lost_cells(const input::LeaderContext& context) const {
+  if (is_shared_ || context.layout->has_failed_disk()) return;
+  context.rounds.request_eviction(
+      fmt::format("the files in {} keep disappearing, or are damaged", state_.get_files()->get_path()));
+}
+
 std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
   state_.get_remote()->outdate_placement();
   log_->synchronize(context);
   bool has_running_tasks = open_directories(context);
+  if (state_.get_files()->count_damaged_files() >= kMaxLossCount) report_lost_cells(context);
   // After a recovery, hosts have other partitions. They fetch those while the remaining tasks run.
   if (!record_ && !is_shared_) start_fetch_of_finished_tasks(layout);
   for (int repair_count = 0;; ++repair_count) {
@@ -569,6 +588,7 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
       locate_copies(context);
       if (has_all_copies()) break;
     }
+    if (repair_count >= kMaxLossCount && !missing_[layout.own_index].get_ranges().empty()) report_lost_cells(context);
     if (repair_count == kMaxRepairCount) {
       throw input::AgreedError(
           StatusCode::kInvalidArgument,

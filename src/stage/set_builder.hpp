@@ -41,8 +41,10 @@ class SetBuilder {
   template <typename Result>
   Result wait_for_job(const input::LeaderContext& context, std::future<Result> result,
                       const std::function<void()>& on_wait = {});
-  template <typename Job>
-  auto gather_job_results(const input::LeaderContext& context, Job job);
+  template <typename Job, typename Result = std::invoke_result_t<Job&, const storage::Directory&>>
+  Result run_job(const input::LeaderContext& context, Job job, Result skipped_result = {});
+  template <typename Job, typename Result = std::invoke_result_t<Job&, const storage::Directory&>>
+  std::vector<Result> gather_job_results(const input::LeaderContext& context, Job job, Result skipped_result = {});
   void run_disk_check(const input::LeaderContext& context, const std::function<void()>& check);
   void check_transfers(const input::LeaderContext& context);
 
@@ -71,6 +73,7 @@ class SetBuilder {
   void fetch_missing_pieces(const input::LeaderContext& context);
   // Reads the cells of a shared directory back from the device. Returns false if any host has found damaged ones.
   bool verify_shared_cells(const input::LeaderContext& context);
+  void report_lost_cells(const input::LeaderContext& context) const;
   void wait_for_machines(const input::LeaderContext& context);
   void commit_set(const input::LeaderContext& context);
 

@@ -273,15 +273,23 @@ std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions&
     // precede the opening of the job's input, so it leaves the answer to a later one.
     if (communicator.get_recovery_count() > 0 && (network.has_any_rank_sets() || !options.is_relocatable)) {
       rounds.get_needs().mark_known();
-      rounds.run_round();
+      while (rounds.run_round(!network.get_awaited_read().wait_for_read(rounds.get_interval()))) {
+      }
     }
     const detail::LoopState& state = detail::get_loop_state(communicator);
     const detail::DirectoryKeys::AttemptScope scope(
         *state.history->directory_keys, description.compute_key() + state.loop_key,
         communicator.get_recovery_count() > 0 || state.history->directory_keys->is_in_repetition());
+    const input::AwaitedRead::Scope read_scope(network.get_awaited_read());
     return loop::broadcast_fields(communicator, attempt(), 0);
   };
-  return stage::run_stage_attempts(communicator, description, run_attempt);
+  try {
+    return stage::run_stage_attempts(communicator, description, run_attempt);
+  } catch (const Error& error) {
+    // After a transient failure, the enclosing loop waits for the read.
+    if (!error.status().is_transient()) input::get_host_network(communicator)->get_awaited_read().cancel_read();
+    throw;
+  }
 }
 
 }  // namespace rankscan

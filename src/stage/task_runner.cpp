@@ -106,7 +106,7 @@ void TaskRunner::report_progress(const LeaderContext& context, const TaskCounts&
   context.on_progress(progress);
 }
 
-void TaskRunner::report_unavailable_tasks(const LeaderContext& context, const TaskCoordinator& coordinator) const {
+void TaskRunner::report_unavailable_tasks(const LeaderContext& context, const TaskCoordinator& coordinator) {
   const std::vector<std::size_t> indices = coordinator.list_unavailable_tasks();
   const bool has_absent_hosts = context.layout->own_host.resources.has_absent_hosts;
   std::string description;
@@ -116,6 +116,11 @@ void TaskRunner::report_unavailable_tasks(const LeaderContext& context, const Ta
                               name.empty() ? fmt::format("task {}", indices.front()) : name,
                               indices.size() > 1 ? fmt::format(" and {} more", indices.size() - 1) : "");
     if (!has_absent_hosts) throw input::AgreedError(StatusCode::kUnavailable, description);
+  }
+  if (indices.empty()) {
+    input_signal_.reset();
+  } else if (!input_signal_) {
+    input_signal_.emplace(context.rounds.get_reporter(), LoopSignal::kNeedsTaskInput);
   }
   context.rounds.set_wait(description);
 }
@@ -128,7 +133,8 @@ void TaskRunner::apply_reply(const LeaderContext& context, const TaskReply& repl
   for (const std::size_t index : reply.cancelled_tasks) pool.cancel_tasks(index, index + 1);
   // The stage waits only for the end of this host's cancelled tasks, so it does not wait for their whole timeout.
   if (reply.end_index == 0 && pool.has_running_task()) {
-    if (const std::optional<std::string> warning = find_slow_operation()) context.rounds.request_eviction(*warning);
+    if (const std::optional<std::string> warning = find_slow_operation())
+      context.rounds.request_eviction(*warning, /*is_printed=*/true);
   }
   if (reply.counts) report_progress(context, *reply.counts, false);
 }
@@ -205,6 +211,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
 }
 
 void TaskRunner::run_tasks(const LeaderContext& context, const ReportCallback& on_report) {
+  input_signal_.reset();
   // The commit of an earlier attempt ends before anything else runs.
   if (options_.commit_results && context.layout->recovery_count > 0) wait_for_commits(context, true);
   while (!tasks_.empty()) {
@@ -216,6 +223,7 @@ void TaskRunner::run_tasks(const LeaderContext& context, const ReportCallback& o
     }
   }
   context.rounds.set_wait({});
+  input_signal_.reset();
   pool_.reset();
   if (const TaskOutcome& failure = log_.get_failure(); failure.code != StatusCode::kOk) {
     throw input::AgreedError(failure.code, failure.message);

@@ -41,7 +41,7 @@ class TaskRunner {
   // Returns true for the last message.
   bool apply_message(const input::LeaderContext& context, Bytes bytes);
   void report_progress(const input::LeaderContext& context, const TaskCounts& counts, bool is_last);
-  void report_unavailable_tasks(const input::LeaderContext& context, const TaskCoordinator& coordinator) const;
+  void report_unavailable_tasks(const input::LeaderContext& context, const TaskCoordinator& coordinator);
   void wait_for_commits(const input::LeaderContext& context, bool are_errors_ignored);
 
   std::span<const Task> tasks_;
@@ -55,7 +55,8 @@ class TaskRunner {
   Clock::time_point next_request_time_;  // Unless the pool has news earlier.
   std::vector<HostStatistics> host_statistics_;
   std::optional<Nanoseconds> wait_deadline_;
-  bool follows_data_set_ = false;  // Valid once localities_ is ready.
+  std::optional<ScopedLoopSignal> input_signal_;  // On the coordinator, while no host has a task.
+  bool follows_data_set_ = false;                 // Valid once localities_ is ready.
   std::future<std::vector<LocalityRun>> localities_;
   std::future<void> commit_;
   std::optional<TaskPool> pool_;

@@ -24,8 +24,8 @@ using std::chrono::nanoseconds;
 constexpr nanoseconds kNoIoTimeout = nanoseconds::max();
 constexpr int kChecksPerTimeout = 24;
 constexpr std::chrono::milliseconds kBlockedCheckInterval{100};
-// From the timeout until it is final. An eviction takes a few seconds, and waits for a quorum.
-constexpr std::chrono::seconds kEvictionTime{15};
+// From the timeout until it is final. Outside stages and loops, an eviction waits for a call to time out.
+constexpr std::chrono::seconds kEvictionTime{40};
 // The same if no eviction is possible. The owner of an IoThread on the same disk can report an error meanwhile.
 constexpr std::chrono::seconds kReportTime{1};
 constexpr std::size_t kMonitorStackBytes = 256 << 10U;

@@ -117,7 +117,9 @@ auto make_event_repair(const IngestOptions& options) {
                        .copy_count = options.copy_count,
                        .has_other_hosts = options.has_other_hosts,
                        .resumes = true,
-                       .is_stop_requested = options.is_stop_requested};
+                       .is_stop_requested = options.is_stop_requested,
+                       .io_timeout = options.io_timeout,
+                       .max_row_memory_bytes = options.max_row_memory_bytes};
   repair.input.on_notice = [](std::string_view /*notice*/) {};
   return [repair = std::move(repair)](Communicator& communicator, const DataSet& events) mutable {
     print_diagnostic(fmt::format("warning: some events in {} have no intact copy; converting the trade files again",
@@ -143,8 +145,9 @@ void check_input_is_not_replaced(const IngestOptions& options) {
 
 // Returns nullopt if the directory must keep the events of another input.
 std::optional<IngestedInput> run_stages(Communicator& communicator, const IngestOptions& options) {
-  check_input_is_not_replaced(options);
-  const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
+  const bool has_disk = !options.max_row_memory_bytes;
+  if (has_disk) check_input_is_not_replaced(options);
+  const FileDescriptor scratch_lock = has_disk ? use_scratch_directory(options.scratch_directory) : FileDescriptor();
   StageRunner stages(communicator, options);
   InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
   const auto add_file_versions = [&](IngestedInput events) {
@@ -208,6 +211,7 @@ std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, c
                              .is_stop_requested = options.is_stop_requested,
                              .on_progress = options.on_progress,
                              .directory = options.directory,
+                             .io_timeout = options.io_timeout,
                              .scratch_directory = options.scratch_directory,
                              .recompute_data_set = make_event_repair(options)},
                             convert_input);
@@ -242,6 +246,7 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
       events.value().is_temporary = true;
     }
     IngestedInput result = std::move(*events);
+    if (options.max_row_memory_bytes) return result;
     if (FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open()) {
       result.cleanup = std::make_shared<std::jthread>(
           [lock = std::move(lock), path = options.scratch_directory] { remove_scratch_files(path); });

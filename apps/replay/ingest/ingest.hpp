@@ -56,6 +56,9 @@ struct IngestOptions {
   std::function<bool()> is_stop_requested{};
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void(const StageStatistics&)> on_statistics{};
+  std::chrono::nanoseconds io_timeout = DataSetOptions().io_timeout;
+  // Set on a host whose disk has failed. It keeps its parsed rows in memory, and touches neither directory.
+  std::optional<std::uint64_t> max_row_memory_bytes{};
 };
 
 struct IngestedInput {

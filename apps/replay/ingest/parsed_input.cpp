@@ -87,7 +87,8 @@ ParsedInput::ParsedInput(StageRunner& stages, InputPlan& plan)
     : stages_(stages),
       plan_(plan),
       input_(stages.get_options().input),
-      spool_(plan, input_.schema, stages.get_options().scratch_directory / "rows", stages.has_one_host()),
+      spool_(plan, input_.schema, stages.get_options().scratch_directory / "rows", stages.has_one_host(),
+             stages.get_options().max_row_memory_bytes),
       layout_{.schema = plan.schema, .limits = plan.limits, .kept_column_count = plan.kept_column_names.size()} {
   std::vector<FileProgress> files(plan.files.size());
   std::vector<std::size_t> pending_ids;

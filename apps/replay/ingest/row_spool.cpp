@@ -4,13 +4,10 @@
 
 #include <algorithm>
 #include <memory>
-#include <random>
 #include <utility>
 
 #include "replay/hash.hpp"
 #include "replay/ingest/part_parser.hpp"
-#include "system/io_deadline.hpp"
-#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -22,23 +19,23 @@ constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
 constexpr std::uint64_t kMaxUncachedRowBytes = 32;
 constexpr std::size_t kMaxRetainedBlockBytes = std::size_t{30} << 20U;
 
-// A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
+// A file that gets its name once it is complete.
 class PendingFile {
  public:
-  explicit PendingFile(fs::path path)
-      : path_(std::move(path)),
-        file_(File::create_new(fmt::format("{}.{:08x}.tmp", path_.native(), std::random_device()()))) {}
+  PendingFile(RowFiles& files, std::string name)
+      : files_(files), name_(std::move(name)), file_(files.create_file(name_)) {}
 
   void append_bytes(Bytes bytes) { writer_.append_bytes(bytes); }
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return writer_.get_byte_count(); }
   void use_page_cache() noexcept { writer_.use_page_cache(); }
   void publish_file() {
     writer_.finish_file();
-    run_file_operation("create", path_, [&] { fs::rename(file_.get_name(), path_); });
+    files_.publish_file(std::move(file_), name_);
   }
 
  private:
-  fs::path path_;
+  RowFiles& files_;
+  std::string name_;
   File file_;
   WindowWriter writer_{file_};
 };
@@ -63,18 +60,19 @@ class CacheRelease {
 };
 
 // The checksum covers the version of the trade file, so the summary of other contents counts as damaged.
-std::optional<PartSummary> read_summary(const fs::path& path, std::uint64_t version_hash) {
-  if (!path_exists(path)) return std::nullopt;
-  const std::vector<std::byte> buffer = read_whole_file(path);
+std::optional<PartSummary> read_summary(const std::optional<File>& file, std::uint64_t version_hash) {
+  if (!file) return std::nullopt;
+  std::vector<std::byte> buffer(file->get_size());
+  buffer.resize(file->read_at(0, buffer));
   Bytes bytes = buffer;
   if (bytes.size() < sizeof(std::uint64_t)) return std::nullopt;
   const auto checksum = take_intermediate<std::uint64_t>(bytes);
   return checksum == hash_bytes(bytes, version_hash) ? decode_fields<PartSummary>(bytes) : std::nullopt;
 }
 
-void write_summary(const fs::path& path, std::uint64_t version_hash, const PartSummary& summary) {
+void write_summary(RowFiles& files, const std::string& name, std::uint64_t version_hash, const PartSummary& summary) {
   const std::vector<std::byte> bytes = encode_fields(summary);
-  PendingFile file(path);
+  PendingFile file(files, name);
   file.append_bytes(encode_fields(hash_bytes(bytes, version_hash)));
   file.append_bytes(bytes);
   file.publish_file();
@@ -92,7 +90,7 @@ class RowSpool::BlockReader {
               std::size_t window_bytes)
       : spool_(spool),
         part_id_(part_id),
-        path_(spool.get_block_path(spool.parts_[part_id], block_number)),
+        name_(spool.make_block_name(spool.parts_[part_id], block_number)),
         context_(std::move(context)),
         window_bytes_(window_bytes) {}
 
@@ -109,7 +107,7 @@ class RowSpool::BlockReader {
   bool open_file() {
     const std::scoped_lock lock(mutex_);
     reader_.reset();
-    file_ = path_exists(path_) ? std::optional(File::open_for_reading(path_)) : std::nullopt;
+    file_ = spool_.files_.open_file(name_);
     if (file_) reader_.emplace(*file_);
     return file_.has_value();
   }
@@ -125,7 +123,7 @@ class RowSpool::BlockReader {
 
   RowSpool& spool_;
   std::size_t part_id_;
-  fs::path path_;
+  std::string name_;
   TaskContext context_;
   std::size_t window_bytes_;
   std::mutex mutex_;
@@ -133,10 +131,11 @@ class RowSpool::BlockReader {
   std::optional<WindowReader> reader_;
 };
 
-RowSpool::RowSpool(const InputPlan& plan, const Schema& schema, fs::path directory, bool has_one_host)
+RowSpool::RowSpool(const InputPlan& plan, const Schema& schema, fs::path directory, bool has_one_host,
+                   std::optional<std::uint64_t> max_memory_bytes)
     : plan_(plan),
       schema_(schema),
-      directory_(std::move(directory)),
+      files_(std::move(directory), max_memory_bytes),
       has_one_host_(has_one_host),
       verifiers_(plan.files.size()),
       available_files_(plan.files.size()) {}
@@ -155,11 +154,7 @@ std::uint64_t RowSpool::estimate_row_count(std::size_t part_id) const {
 TaskLocality RowSpool::get_locality(std::size_t part_id) {
   if (has_one_host_) return TaskLocality::kAvailable;
   const std::scoped_lock lock(locality_mutex_);
-  if (!stored_names_) {
-    std::unordered_set<std::string> names;
-    for (const fs::directory_entry& entry : list_directory(directory_)) names.insert(entry.path().filename());
-    stored_names_ = std::move(names);
-  }
+  if (!stored_names_) stored_names_ = files_.list_names();
   const std::size_t file = get_part(part_id).file_index;
   const bool is_stored = stored_names_->contains(make_name(parts_[part_id]));
   // Without the file's hash, only the file itself shows that the stored rows are its own.
@@ -173,8 +168,8 @@ std::string RowSpool::make_name(const PartState& state) const {
   return fmt::format("{:016x}", hash_bytes(encode_fields(state.part), plan_.options_hash));
 }
 
-fs::path RowSpool::get_block_path(const PartState& state, std::size_t block_number) const {
-  return directory_ / fmt::format("{}-{}", make_name(state), block_number);
+std::string RowSpool::make_block_name(const PartState& state, std::size_t block_number) const {
+  return fmt::format("{}-{}", make_name(state), block_number);
 }
 
 FileVersion RowSpool::complete_version(const PlannedFile& file) const {
@@ -194,10 +189,10 @@ PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context,
     const std::scoped_lock lock(state.mutex);
     const PlannedFile& file = plan_.files[state.part.file_index];
     const CacheRelease release(file, file.needs_hash);
-    const fs::path summary_path = directory_ / make_name(state);
-    const bool hashes_file = file.needs_hash && file.description.is_compressed && !path_exists(summary_path);
+    const std::string summary_name = make_name(state);
+    const bool hashes_file = file.needs_hash && file.description.is_compressed && !files_.has_file(summary_name);
     const FileVersion version = hashes_file ? file.version : complete_version(file);
-    if (!hashes_file) summary = read_summary(summary_path, hash_version(file, version));
+    if (!hashes_file) summary = read_summary(files_.open_file(summary_name), hash_version(file, version));
     if (!summary && schema_.row_order != RowOrder::kReverse) {
       return parse_and_store(part_id, version, hashes_file, context, visit_batch);
     }
@@ -237,11 +232,11 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
     return verifiers_[state.part.file_index].verify_copy(file.input.path, path, version, plan_.has_hashes);
   };
   const std::uint64_t signature = verify_file();
-  run_file_operation("create", directory_, [&] { fs::create_directories(directory_); });
+  files_.create_directory();
   std::vector<BlockSummary> blocks;
   std::unique_ptr<PendingFile> output;
   const auto write_bytes = [&](Bytes bytes) {
-    if (!output) output = std::make_unique<PendingFile>(get_block_path(state, blocks.size()));
+    if (!output) output = std::make_unique<PendingFile>(files_, make_block_name(state, blocks.size()));
     output->append_bytes(bytes);
   };
   std::function<void(const BlockBatch&)> visit_new_batch;
@@ -281,7 +276,7 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
   verify_file();
   summary.blocks = std::move(blocks);
   summary.file_hash = version.ranges.empty() ? 0 : version.ranges.back().hash;
-  write_summary(directory_ / make_name(state), hash_version(file, version), summary);
+  write_summary(files_, make_name(state), hash_version(file, version), summary);
   const std::scoped_lock lock(locality_mutex_);
   if (stored_names_) stored_names_->insert(make_name(state));
   return summary;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "replay/ingest/input_plan.hpp"
+#include "replay/ingest/row_files.hpp"
 #include "replay/reconciliation/row_block.hpp"
 
 namespace rankscan::replay {
@@ -54,8 +55,9 @@ using BatchVisitor = std::function<void(std::size_t block_number, const BlockBat
 // Only add_part is not thread-safe.
 class RowSpool {
  public:
-  // `plan` and `schema`, with which the files are parsed, outlive the spool.
-  RowSpool(const InputPlan& plan, const Schema& schema, std::filesystem::path directory, bool has_one_host);
+  // `plan` and `schema`, with which the files are parsed, outlive the spool. See RowFiles for `max_memory_bytes`.
+  RowSpool(const InputPlan& plan, const Schema& schema, std::filesystem::path directory, bool has_one_host,
+           std::optional<std::uint64_t> max_memory_bytes = {});
 
   // Returns its id. Ids count from 0.
   std::size_t add_part(Part part);
@@ -81,7 +83,7 @@ class RowSpool {
 
   // Of the file with its summary. Those of its blocks add a number.
   [[nodiscard]] std::string make_name(const PartState& state) const;
-  [[nodiscard]] std::filesystem::path get_block_path(const PartState& state, std::size_t block_number) const;
+  [[nodiscard]] std::string make_block_name(const PartState& state, std::size_t block_number) const;
   // With the hash of this host's copy, if the plan lacks it.
   [[nodiscard]] FileVersion complete_version(const PlannedFile& file) const;
   // The caller holds the part's mutex. If `hashes_file`, `version` lacks the hash of the whole file, which is
@@ -91,7 +93,7 @@ class RowSpool {
 
   const InputPlan& plan_;
   const Schema& schema_;
-  std::filesystem::path directory_;
+  RowFiles files_;
   bool has_one_host_;
   std::deque<PartState> parts_;
   std::vector<CopyVerifier> verifiers_;  // By file.

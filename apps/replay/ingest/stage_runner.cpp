@@ -169,6 +169,7 @@ StageRunner::FinishedStage StageRunner::write_encoded_shuffle(const Stage& stage
   if (!loaded_stages_.empty()) return take_loaded_stage(stage);
   DataSetOptions options{make_task_options(stage)};
   options.directory = options_.scratch_directory / fmt::format("stage-{}", stage_count_);
+  options.io_timeout = options_.io_timeout;
   options.step_count = shape.get_group_count();
   options.partition_count = shape.get_set_partition_count();
   options.is_durable = is_checkpoint(retention);
@@ -203,6 +204,7 @@ std::optional<DataSet> StageRunner::open_intact_set(std::string stage, const std
                        {.identity = std::move(identity),
                         .stage = std::move(stage),
                         .is_stop_requested = options_.is_stop_requested,
+                        .io_timeout = options_.io_timeout,
                         .verifies_cells = true});
 }
 
@@ -215,6 +217,7 @@ DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_cou
   DataSetOptions options{make_task_options(stage)};
   options.identity = identity_;
   options.directory = options_.directory;
+  options.io_timeout = options_.io_timeout;
   options.step_count = step_count;
   options.partition_count = options_.partition_count;
   options.copy_count = options_.copy_count;

@@ -11,6 +11,7 @@
 #include "replay/input/books_file.hpp"
 #include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/job_size.hpp"
 #include "replay/migration/shard_import.hpp"
 #include "replay/reconciliation/input_history.hpp"
 #include "replay/worker/event_check.hpp"
@@ -80,7 +81,9 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .has_other_hosts = config_.input.host_count > 1,
           .is_stop_requested = callbacks_.is_stop_requested,
           .on_progress = callbacks_.on_progress,
-          .on_statistics = callbacks_.on_statistics};
+          .on_statistics = callbacks_.on_statistics,
+          .io_timeout = std::chrono::nanoseconds(config_.io_timeout_ns),
+          .max_row_memory_bytes = find_row_memory_limit(communicator_)};
 }
 
 IngestedInput InputStages::ingest_files(const std::function<void(std::uint64_t)>& check_book_count) {

@@ -62,7 +62,7 @@ void LoopOutput::record_failure() {
 
 bool LoopOutput::is_restoring() const {
   return (context_.store && context_.store->is_restoring()) ||
-         input::get_host_network(context_.communicator)->get_client()->get_restoration().is_advancing();
+         input::get_host_network(context_.communicator)->get_client()->is_any_restoration_advancing();
 }
 
 // All ranks sleep alike, so that the hosts with the most to restore are not taken for slow ones.

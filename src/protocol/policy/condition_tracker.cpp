@@ -76,9 +76,10 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
       action_ == JobAction::kDrain && job.get_formation().get_directive().is_release_pending;
   const bool may_request = action_ == JobAction::kNone || (is_release_pending && may_need_hosts);
   if (!condition_.is_epoch_running || !may_request) return;
-  requester_.observe_performance(now, performance,
-                                 {has_signal(job, LoopSignal::kRecoverable), has_signal(job, LoopSignal::kInStage),
-                                  has_signal(job, LoopSignal::kNeedsIdleHosts)});
+  requester_.observe_performance(
+      now, performance,
+      {has_signal(job, LoopSignal::kRecoverable), has_signal(job, LoopSignal::kInStage),
+       has_signal(job, LoopSignal::kNeedsIdleHosts), has_signal(job, LoopSignal::kNeedsTaskInput)});
   if (requester_.get_report() != condition_.speed) deadline_ = now;
 }
 
@@ -115,6 +116,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
     crash_time_ = kNever;
   }
   condition_.has_failed_disk = is_disk_blocked_ || has_signal(job, LoopSignal::kDiskFailure);
+  condition_.has_io_timeout = !job.get_formation().is_spare() && has_signal(job, LoopSignal::kIoTimeout);
   condition_.speed = requester_.get_report();
   release_.update_condition(job, is_epoch_current_,
                             has_reached(add_duration(request_time_, options_.release_timeout_ns)), condition_);

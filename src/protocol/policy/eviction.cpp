@@ -84,7 +84,7 @@ ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll
   std::erase_if(spares, [&](const HostResponse* spare) {
     const HostPenalty penalty = state.get_penalty(spare->peer.host_id);
     return spare->state.is_leaving() || spare->capacity.max_rank_count == 0 ||
-           (penalty.quarantine_ns > 0 && !(is_required && penalty.is_recallable()));
+           (penalty.quarantine_ns > 0 && !(is_required && penalty.is_recallable_for_tasks()));
   });
   return spares;
 }

@@ -83,10 +83,12 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
+  bool has_io_timeout = false;  // See LoopSignal::kIoTimeout.
   Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
   std::vector<OverdueHost> overdue_hosts;  // See supervise_epoch.
   bool has_data_sets = false;              // A rank of this agent has had one, or the host's SetRegistry has.
+  bool may_hand_over_sets = false;         // It has such sets, and has had no ranks since its drain began.
   // These four are of the host's latest epoch. See LoopSignal.
   bool is_in_stage = false;
   bool is_in_loop = false;  // Or in a stage.
@@ -94,14 +96,14 @@ struct HostCondition {
   HostRelease release;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
-  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
+  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || has_io_timeout || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tuple_cat(
         std::tuple(pack_flags(self.is_draining, self.is_stop_requested, self.is_epoch_running, self.has_timed_out,
                               self.has_stop_preceded_failure, self.may_complete),
                    pack_flags(self.has_failed_disk, self.has_data_sets, self.is_in_stage, self.is_in_loop,
-                              self.needs_idle_hosts),
+                              self.needs_idle_hosts, self.has_io_timeout, self.may_hand_over_sets),
                    OmittedIfDefault(self.release)),
         std::tie(self.crash_count, self.unreachable_peers, self.relocation, self.speed, self.overdue_hosts));
   }

@@ -59,7 +59,7 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
     const bool is_known = earlier != earlier_hosts.end() && earlier->second.incarnation == peer.incarnation;
     const Nanoseconds delay_ns = std::max(penalty.quarantine_ns, get_probation_time(penalty));
     idle_hosts_[peer.host_id] =
-        is_known ? earlier->second : Candidate{peer.incarnation, add_duration(now, delay_ns), penalty.is_recallable()};
+        is_known ? earlier->second : Candidate{peer.incarnation, add_duration(now, delay_ns), penalty};
   }
 }
 
@@ -156,7 +156,9 @@ std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) cons
   request.idle_host_ids = list_eligible_hosts(now);
   if (request.idle_host_ids.empty()) {
     for (const auto& [host_id, candidate] : idle_hosts_) {
-      if (candidate.is_recallable) request.idle_host_ids.push_back(host_id);
+      const HostPenalty& penalty = candidate.penalty;
+      if (phase_.needs_task_input ? penalty.is_recallable_for_tasks() : penalty.is_recallable())
+        request.idle_host_ids.push_back(host_id);
     }
   }
   request.is_required = true;

@@ -28,6 +28,7 @@ struct ProgramPhase {
   bool is_recoverable = false;
   bool is_in_stage = false;
   bool needs_idle_hosts = false;
+  bool needs_task_input = false;
 };
 
 class MoveRequester {
@@ -44,7 +45,7 @@ class MoveRequester {
   struct Candidate {
     std::uint64_t incarnation = 0;
     Nanoseconds eligibility_time = 0;
-    bool is_recallable = false;  // See HostPenalty.
+    HostPenalty penalty;
   };
 
   [[nodiscard]] SlowHostReport make_report(Nanoseconds now, const SlowHost& host) const;

@@ -71,6 +71,17 @@ std::optional<Membership> build_required_move(const Membership& current, const P
   return placement && std::ranges::all_of(current.hosts, keeps_ranks) ? placement : std::nullopt;
 }
 
+std::optional<Membership> recall_draining_hosts(const Membership& current, const PolicyState& state,
+                                                const PollResult& poll_result) {
+  const ResponseList hosts = list_idle_hosts_with_only_copies(state, poll_result);
+  // Only the ranks of a stage or a loop leave their epoch for a move.
+  const auto is_in_loop = [](const HostResponse* response) { return response->state.condition.is_in_loop; };
+  if (hosts.empty() || !std::ranges::all_of(poll_result.hosts, is_in_loop)) return std::nullopt;
+  std::optional<Membership> placement = spread_ranks(current, hosts, poll_result.list_rank_limits());
+  if (placement) placement->policy = state;
+  return placement;
+}
+
 // Without --takeover-after, only a --start-timeout asks for a move, and that option sets needs_node_majority.
 bool is_move_unrequested(const Membership& current, const PollResult& poll_result) {
   const JobSettings& settings = current.settings;
@@ -241,6 +252,7 @@ bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision&
   // A stop or a drain makes no optional move, but cannot save its state while a host with a failed disk has ranks.
   const bool may_choose = stop_time_ == kNever && draining_ids_.empty();
   std::optional<Membership> placement = evict_failed_disks(membership_, state_, poll_result);
+  if (!placement && may_choose) placement = recall_draining_hosts(membership_, state_, poll_result);
   if (!placement && may_choose) placement = evict_slow_hosts(membership_, state_, poll_result);
   if (!placement && may_choose) placement = rebalance_ranks(membership_, state_, poll_result);
   if (!placement && stop_time_ == kNever && decision.directive.is_release_pending) {
@@ -398,7 +410,8 @@ bool PlacementPolicy::decide_links(const PollResult& poll_result, PolicyDecision
   // Of two ends of a link, the one that has been quarantined before leaves. The tie-breaker and low node ranks stay.
   const auto get_cost = [this](int host_id) -> std::int64_t {
     // Half of the node ranks are a majority only with node 0.
-    if (host_id == 0 && membership_.settings.needs_node_majority) return 2;
+    if (host_id == 0 && membership_.settings.needs_node_majority) return 3;
+    if (state_.get_penalty(host_id).quarantine_ns > 0) return 2;  // The job has recalled it.
     if (host_id == membership_.hosts[membership_.tie_breaker].host_id) return 1;
     return -std::int64_t{state_.get_penalty(host_id).quarantine_count} * INT32_MAX - host_id;
   };

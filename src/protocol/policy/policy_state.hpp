@@ -71,9 +71,15 @@ struct HostPenalty {
   EvictionReason quarantine_reason = EvictionReason::kCrashLoop;
 
   // A job that waits for a file, a copy or a machine gives the host ranks despite its quarantine, and the host then
-  // keeps them until that ends. Ranks could not work behind a broken link or on a failed disk.
+  // keeps them until that ends.
   [[nodiscard]] bool is_recallable() const {
     return quarantine_ns > 0 && (quarantine_reason == EvictionReason::kCrashLoop || is_slowness(quarantine_reason));
+  }
+  // The same after a failed disk or a broken link, but only for the input of a task, and it can be evicted again. The
+  // host then stores nothing, or the other end of the link leaves. That may not help, so it is tried only a few times.
+  [[nodiscard]] bool is_recallable_for_tasks() const {
+    constexpr int kMaxRecallCount = 3;
+    return is_recallable() || (quarantine_ns > 0 && quarantine_count <= kMaxRecallCount);
   }
   bool operator==(const HostPenalty&) const = default;
   static auto get_fields(auto& self) {

@@ -51,6 +51,23 @@ ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& p
   return verdict;
 }
 
+ResponseList list_idle_hosts_with_only_copies(const PolicyState& state, const PollResult& poll_result) {
+  const auto has_counted_copies = [](const HostResponse* response) {
+    return response->state.condition.release.has_counted_copies;
+  };
+  if (!poll_result.silent_hosts.empty() || std::ranges::none_of(poll_result.hosts, has_counted_copies) ||
+      find_min_copy_count(poll_result) > 0) {
+    return {};
+  }
+  ResponseList spares = poll_result.spares;
+  std::erase_if(spares, [&](const HostResponse* spare) {
+    const HostPenalty penalty = state.get_penalty(spare->peer.host_id);
+    return !spare->state.condition.may_hand_over_sets || spare->state.condition.is_stop_requested ||
+           spare->capacity.max_rank_count == 0 || (penalty.quarantine_ns > 0 && !penalty.is_recallable());
+  });
+  return spares;
+}
+
 bool can_release_idle_hosts(const PollResult& poll_result) {
   const bool has_data_sets = is_true_on_any_host(poll_result, &HostCondition::has_data_sets) ||
                              std::ranges::any_of(poll_result.spares, [](const HostResponse* spare) {

@@ -18,4 +18,8 @@ ReleaseVerdict evaluate_release(const Membership& placement, const PollResult& p
 // Returns false unless the ranks are known to have all input without the hosts that have no ranks.
 bool can_release_idle_hosts(const PollResult& poll_result);
 
+// The draining hosts without ranks that may have a partition that the hosts with ranks lack. Only ranks can hand it
+// over, so they get some, and then drain as any other host does.
+ResponseList list_idle_hosts_with_only_copies(const PolicyState& state, const PollResult& poll_result);
+
 }  // namespace rankscan::protocol

@@ -76,6 +76,8 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
         release.has_counted_copies ? std::min(release.min_copy_count, sets.min_copy_count) : sets.min_copy_count;
     release.has_counted_copies = true;
   }
+  condition.may_hand_over_sets = condition.is_draining && condition.has_data_sets && formation.is_spare() &&
+                                 !has_had_ranks_ && !has_idle_wait_expired_;
   if (!condition.is_draining) return;
 
   const bool is_named = std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id);

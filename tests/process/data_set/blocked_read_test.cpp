@@ -1,6 +1,4 @@
 // Waits for a disk or for a copy, which a timeout or another host must end.
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 
 #include "replay/host_directories.hpp"
@@ -37,11 +35,9 @@ TEST_F(DataSetWait, ABlockedReadOfALoopsInputTimesOut) {
   expect_timeout({"block", "pread", ".cells"}, "loop", "to read the data set in");
 }
 
-using KnownIssueDataSetWait = DataSetWait;
-
-TEST_F(KnownIssueDataSetWait, AReadInRunStageGetsTheOnlyCopyFromAHostThatHasReturnedWithoutRanks) {
+TEST_F(DataSetWait, AReadInRunStageGetsTheOnlyCopyFromAHostThatHasReturnedWithoutRanks) {
   for (const int host : {0, 1, 2}) {
-    start_program("-n 3 --takeover-after 2s --recover-timeout 5s" + make_job_options(3, host), "stage", host);
+    start_program("-n 3 --takeover-after 2s" + make_job_options(3, host), "stage", host);
   }
   for (const int host : {0, 1, 2}) ASSERT_TRUE(wait_for_message(host, "waiting"));
   signal_process_tree(*launchers_[2], SIGSTOP);
@@ -50,7 +46,21 @@ TEST_F(KnownIssueDataSetWait, AReadInRunStageGetsTheOnlyCopyFromAHostThatHasRetu
   ASSERT_TRUE(wait_for_message(2, "without ranks"));
   write_file({0}, "../gate", "");
   const ProcessResult result = wait_for_job();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "no reachable host has an intact copy");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+// The spare has the directory of the earlier job's only host.
+TEST_F(DataSetWait, OpeningASetGetsItsCommitRecordFromAHostWithoutRanks) {
+  start_program("-n 4", "write", 2);
+  ASSERT_EQ(wait_for_host(2).exit_status, 0);
+  start_program("-n 4" + make_job_options(2, 0), "open", 0);
+  start_program("-n 4" + make_job_options(2, 1), "open", 1);
+  for (const int host : {0, 1}) ASSERT_TRUE(wait_for_message(host, "waiting"));
+  start_program("-n 4" + make_job_options(2, std::nullopt), "open", 2);
+  ASSERT_TRUE(wait_for_message(2, "spare"));
+  write_file({0}, "../gate", "");
+  const ProcessResult result = wait_for_job();
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // A host that has lost its ranks still has copies of a data set, which a drain or a stage needs.
-#include <gtest/gtest-spi.h>
-
 #include "data_set/data_set_job.hpp"
 
 namespace rankscan::test {
@@ -59,16 +57,18 @@ TEST_F(DrainBesideReturnedHost, TheJobStopsIfThatHostDoesNotReturn) {
   EXPECT_THAT(wait_for_job(128 + SIGTERM), testing::HasSubstr("only draining hosts have some partitions"));
 }
 
-using KnownIssueDrainOfReturnedHost = DrainBesideReturnedHost;
+using DrainOfReturnedHost = DrainBesideReturnedHost;
 
-TEST_F(KnownIssueDrainOfReturnedHost, ItsOnlyCopyIsHandedOver) {
-  options_ = "--grace-period 5s";
+TEST_F(DrainOfReturnedHost, ItsOnlyCopyIsHandedOver) {
   ASSERT_NO_FATAL_FAILURE(replace_host(3, 1));
   signal_host(2, SIGCONT);
   wait_for_message(2, "waits as a spare");
   ::kill(hosts_.at(2)->get_pid(), SIGTERM);
   const ProcessResult result = wait_for_host(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result, "may have the only copy");
+  ASSERT_EQ(result.exit_status, 128 + SIGTERM) << result;
+  std::filesystem::remove_all(get_directory(2).parent_path());
+  open_gate();
+  wait_for_job(0);
 }
 
 using PausedAddedHost = DrainBesideReturnedHost;

@@ -57,5 +57,26 @@ TEST_F(ConversionFault, AFullDiskAtTheStartOfADataSetCostsOnlyTheFirstHost) {
   EXPECT_THAT(expect_right_books(), HasSubstr("No space left on device"));
 }
 
+TEST_F(ConversionFault, ABlockedOperationBetweenStagesEvictsItsHost) {
+  set_fault({0}, {"block", "mkdir", "events.tmp"});
+  EXPECT_THAT(expect_right_books(" --io-timeout 3s"), HasSubstr("events.tmp, which exceeds the I/O timeout"));
+}
+
+TEST_F(ConversionFault, TheOnlyHostWithATradeFileParsesItDespiteAFullDisk) {
+  for (const int host : {0, 2}) remove(get_path(host, "b.csv"));
+  set_fault({1}, {std::to_string(ENOSPC), "write", "/output/"});
+  EXPECT_THAT(expect_right_books(), HasSubstr("No space left on device"));
+}
+
+TEST_F(ConversionFault, TheOtherHostsRecomputeTheTemporaryCellsOfAFailedDisk) {
+  set_fault(kHosts, {std::to_string(EIO), "pread", "events.tmp/stage-"});
+  EXPECT_THAT(expect_right_books(), HasSubstr("Input/output error"));
+}
+
+TEST_F(ConversionFault, AHostThatCannotReadAnyCellsIsEvicted) {
+  set_fault(kHosts, {std::to_string(EIO), "pread", ".cells"});
+  EXPECT_THAT(expect_right_books(), HasSubstr("Input/output error"));
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -6,6 +6,7 @@
 //   loop       Opens it with that io_timeout, and runs a loop on it.
 //   stage      Writes it. In one run_stage, each rank prints "waiting", waits for the file "../gate", and reads all
 //   cells.
+//   open       Waits in the same way, recovers once, and opens it with waits_for_partitions.
 #include <cstdio>
 #include <thread>
 
@@ -52,6 +53,16 @@ void read_in_stage(rankscan::Communicator& job) {
   });
 }
 
+void open_after_gate(rankscan::Communicator& job) {
+  run_stage(job, {.stage = "wait", .is_relocatable = true}, [&] {
+    std::fputs("waiting\n", stderr);
+    while (!std::filesystem::exists("../gate")) std::this_thread::sleep_for(5ms);
+    if (job.get_recovery_count() == 0) throw rankscan::RecoveryRequest("the next epoch knows the spare");
+    return std::vector<std::byte>();
+  });
+  static_cast<void>(open_data_set(job, "set", {.waits_for_partitions = true}).value());
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
@@ -61,6 +72,8 @@ int main(int argument_count, char** arguments) try {
     run_loop(job);
   } else if (mode == "stage") {
     read_in_stage(job);
+  } else if (mode == "open") {
+    open_after_gate(job);
   } else {
     write_set(job, mode == "write");
   }
