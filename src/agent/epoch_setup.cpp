@@ -88,7 +88,7 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
   settings.costs = membership.costs;
   settings.has_mapping_limit = membership.has_mapping_limit;
   settings.has_new_process = membership.has_new_process;
-  settings.has_unrequested_placement = membership.has_unrequested_moves && membership.has_displaced_ranks();
+  settings.has_unrequested_placement = membership.has_unrequested_placement();
   settings.link = link;
   return settings;
 }

@@ -135,6 +135,8 @@ struct Membership {
   [[nodiscard]] std::vector<int> list_rank_hosts() const;
   // A host with a node rank runs a rank that another one has started with.
   [[nodiscard]] bool has_displaced_ranks() const;
+  // Ranks may lack their local input, so only relocatable work may run.
+  [[nodiscard]] bool has_unrequested_placement() const { return has_unrequested_moves && has_displaced_ranks(); }
   [[nodiscard]] bool is_well_formed() const;
   static auto get_fields(auto& self) {
     return std::tuple_cat(

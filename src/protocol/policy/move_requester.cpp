@@ -52,6 +52,8 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
   host_count_ = static_cast<int>(membership.hosts.size());
   is_eviction_enabled_ = is_eviction_enabled(membership, relocation);
   has_displaced_block_ = host_count_ < std::ssize(membership.initial_rank_counts) || membership.has_displaced_ranks();
+  node_count_ = static_cast<int>(membership.initial_rank_counts.size());
+  has_unrequested_placement_ = membership.has_unrequested_placement();
   if (membership.find_host(own_host_id) != 0 || membership.initial_rank_counts.empty()) return;
   for (const auto& [peer, is_voter] : membership.idle_hosts) {
     const HostPenalty penalty = membership.policy.get_penalty(peer.host_id);
@@ -190,8 +192,15 @@ std::optional<MoveRequest> MoveRequester::request_eviction(Nanoseconds now, cons
 }
 
 std::optional<MoveRequest> MoveRequester::request_rebalancing(Nanoseconds now, const JobProgress& progress) const {
-  if (idle_hosts_.empty() || now < add_duration(start_time_, kWarmUpNs) || losses_.is_loss_expected(now))
-    return std::nullopt;
+  if (idle_hosts_.empty() || losses_.is_loss_expected(now)) return std::nullopt;
+  // The stage may be followed by calls that need each rank on its own host.
+  if (has_unrequested_placement_ && phase_.is_in_stage) {
+    MoveRequest request{.is_in_stage = true};
+    request.idle_host_ids = list_eligible_hosts(now);
+    std::erase_if(request.idle_host_ids, [this](int host_id) { return host_id >= node_count_; });
+    if (!request.idle_host_ids.empty()) return request;
+  }
+  if (now < add_duration(start_time_, kWarmUpNs)) return std::nullopt;
   MoveRequest request = describe_remaining_steps(progress);
   request.is_in_stage = phase_.is_in_stage;
   const bool has_work = request.remaining_ns > estimate_move_cost(host_count_);

@@ -58,8 +58,10 @@ class MoveRequester {
 
   MembershipVersion placement_version_;
   int host_count_ = 0;
+  int node_count_ = 0;
   bool is_eviction_enabled_ = false;
   bool has_displaced_block_ = false;
+  bool has_unrequested_placement_ = false;  // See Membership.
   std::map<int, Candidate> idle_hosts_;     // By identifier. Only the first host has them.
   std::optional<ProgressHistory> history_;  // Of the current loop or stage in this epoch, while steps remain.
   ProgramPhase phase_;

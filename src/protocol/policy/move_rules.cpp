@@ -201,7 +201,7 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
   if (!next) return std::nullopt;
   next->policy = state;
   int cost_factor = 1;
-  bool is_required = request->is_required;
+  bool is_required = request->is_required || (request->is_in_stage && current.has_unrequested_placement());
   for (const HostResponse* host : idle_hosts) {
     if (!next->find_host(host->peer.host_id)) continue;
     next->policy.add_crashes(host->peer.host_id, 1);

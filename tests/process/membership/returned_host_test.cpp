@@ -15,6 +15,22 @@ class KnownIssueReturnedHost : public ClusterTest {
   }
 };
 
+using PausedHost = ClusterTest;
+
+TEST_F(PausedHost, ItGetsItsRanksBackInTheStageSoThatLaterCallsArePossible) {
+  define_program(3, "", "stage_rank", "tasks");
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  ASSERT_TRUE(wait_for_log(2, "stage rank=. hosts=3", 2));
+  signal_process_tree(get_launcher(2), SIGSTOP);
+  ASSERT_TRUE(wait_for_log(0, "stage rank=. hosts=2"));
+  const std::size_t line_count = count_matches(2, "stage rank=. hosts=3");
+  signal_process_tree(get_launcher(2), SIGCONT);
+  ASSERT_TRUE(wait_for_log(2, "stage rank=. hosts=3", line_count + 2));
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+// The stage ends before the host has got its ranks back.
 TEST_F(KnownIssueReturnedHost, APauseInAStageLeavesLaterCallsPossible) {
   define_program(3, "", "stage_rank", "call-after");
   start_job(3);

@@ -3,6 +3,7 @@
 //   call-before  An all-reduce precedes the stage.
 //   call-after   An all-reduce follows the stage.
 //   local-stage  A run_stage that may read local files follows the stage.
+//   tasks        The stage consists of tasks, and an all-reduce follows it.
 //   needs-hosts  The stage asks for idle hosts.
 #include <fmt/core.h>
 #include <unistd.h>
@@ -47,6 +48,21 @@ void run_stage(rankscan::Communicator& job, const std::filesystem::path& gate, b
   }).throw_if_failed();
 }
 
+void run_gated_tasks(rankscan::Communicator& job, const std::filesystem::path& gate) {
+  const auto wait_for_gate = [&](const rankscan::TaskContext& context) {
+    while (!std::filesystem::exists(gate) && !context.stop_token.stop_requested()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
+    return std::vector<std::byte>();
+  };
+  std::optional<std::uint64_t> printed_epoch;
+  const auto print_epoch = [&](const rankscan::StageProgress& /*progress*/) {
+    if (std::exchange(printed_epoch, job.get_recovery_count()) == job.get_recovery_count()) return;
+    print_line(fmt::format("stage rank={} hosts={} pid={}", job.rank(), job.get_host_count(), ::getpid()));
+  };
+  run_tasks(job, std::vector<rankscan::Task>(1), wait_for_gate, {.stage = "gate", .on_progress = print_epoch});
+}
+
 }  // namespace
 
 int main(int argument_count, char** argument_values) try {
@@ -54,8 +70,8 @@ int main(int argument_count, char** argument_values) try {
   const std::string mode = arguments.size() > 2 ? arguments[2] : "";
   auto job = rankscan::Communicator::connect({.has_stages = mode == "declared"});
   if (mode == "call-before") reduce_max(job, 0);
-  run_stage(job, arguments.at(0), mode == "needs-hosts");
-  if (mode == "call-after") reduce_max(job, 0);
+  mode == "tasks" ? run_gated_tasks(job, arguments.at(0)) : run_stage(job, arguments.at(0), mode == "needs-hosts");
+  if (mode == "call-after" || mode == "tasks") reduce_max(job, 0);
   if (mode == "local-stage") {
     const auto get_no_bytes = [] { return std::vector<std::byte>(); };
     rankscan::run_stage(job, {.stage = "any host", .is_relocatable = true}, get_no_bytes);
