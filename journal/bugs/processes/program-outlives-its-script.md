@@ -22,7 +22,7 @@ is saving its state, and [a program's helper](signal-to-a-ranks-helper.md).
 An independent model tester of that fix found that `--grace-period none` killed such a program at once, while it saved. The wait took a kill time of "never" to mean that no kill was scheduled.
 A flag now says that. Test: `OrphanedProgram.MayFinishWithinAnUnlimitedGracePeriod`.
 
-## Open: a group with only a zombie
+## A group with only a zombie
 
 The same tester had a daemon that never reaped a signalled child. The agent probes a group with `kill`, which succeeds for a zombie, so the stop took all of `--grace-period`, and warned falsely.
-Nothing is lost. A pass over `/proc` for each probe would fix it, and was not built. Test: `KnownIssueOrphanedProgram.AGroupWithOnlyAZombieDelaysNoStop`.
+The agent now also looks in `/proc` for a member that is no zombie, but only while a signalled group exists. Test: `OrphanedProgram.AGroupWithOnlyAZombieDelaysNoStop`.

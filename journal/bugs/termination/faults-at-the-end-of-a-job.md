@@ -52,4 +52,4 @@ soon as any rank has exited with status 0.
 - **A host that stays cut off exits with 1.** It receives the same messages, none, whether the last rank elsewhere succeeds or fails. It
   can only wait forever or report that it does not know.
 
-The `KnownIssueClusterOutcome` tests in `tests/process/membership/outcome_test.cpp` show both, and are expected to fail.
+The manual states both as limits. `ClusterOutcome.AHostThatStaysPartitioned...` requires the second one's status and last line.

@@ -15,12 +15,23 @@ longer unloads the library.
 **Open.** Under another launcher only the host with the disk fails (`KnownIssueReplacedDisk.*`), which fails the job of
 `srun`, `mpirun` and `torchrun`.
 
-## Open: a drain during `on_finish` stops a complete job (L18)
-The ranks exit without a declaration before they have answered the drain, and status 0 of a signalled host's ranks is no
-success. Nothing is lost, and `declare_job_complete()` avoids it. Test: `KnownIssueFinishedLoop.*`.
+## A drain during `on_finish` stopped a complete job (L18)
+The ranks exited without a declaration before they had answered the drain. Status 0 of a signalled host's ranks was no success, because a program may answer SIGTERM
+that way, and the first exit on another host turned the drain into a stop.
 
-- **Built, and removed:** the loop answered the drain after `on_finish`. A rank that moves after the last step of a loop
+**Fix.** Status 0 counts if the rank cannot have known of the drain. It has three ways to learn of it, and each is excluded:
+
+| Way | Evidence against it |
+|---|---|
+| The signal | The launcher passes SIGTERM on as another signal, so the agent knows whether it got one itself, as it does when a scheduler signals all processes. No rank has a handler either |
+| `poll_job_request()` | The call marks in shared memory that it has returned a request. A rank that then exits with 0, on any host, stops the job |
+| A failed call | The host's epoch has not failed |
+
+While that holds, the coordinator does not stop a job in which a rank has exited, for up to three fifths of `--grace-period`. **Tests.** `DrainInOnFinish.*`.
+
+**Limit.** A rank that may have known of the drain, and exits with 0, looks the same whether it has finished or has given up. Only `declare_job_complete()` tells them apart, so that job stops.
+
+- **Built earlier, and removed:** the loop answered the drain after `on_finish`. A rank that moves after the last step of a loop
   without an identity is refused, so the tester's job then failed instead of stopping. The further call also broke six
   tests of the final barrier and of an `on_finish` on one rank.
-- **Not built:** counting that status as a success if no rank handles SIGTERM. It must inspect every thread, because a
-  process that waits in `sigwait` looks like one without a handler, and it may exit with 0 because of the signal.
+- **Not enough:** the absence of a handler alone. A process that waits in `sigwait`, or whose handler resets itself, looks like one without.

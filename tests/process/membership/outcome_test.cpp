@@ -115,25 +115,16 @@ TEST_F(ClusterOutcome, AHostThatIsPartitionedAtTheEndLearnsThatTheJobIsComplete)
   expect_exit_status({0, 1, 2}, 0);
 }
 
-// journal/bugs/termination/faults-at-the-end-of-a-job.md has the reasons why these two remain.
-using KnownIssueClusterOutcome = ClusterOutcome;
-
-TEST_F(KnownIssueClusterOutcome, ARankThatIsKilledAfterItsWorkDoesNotFailTheJob) {
-  define_loop(3, "--max-restarts 3", "linger");
-  ASSERT_NO_FATAL_FAILURE(kill_last_rank());
-  const int exit_status = wait_for_exit(0).exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 137");
-}
-
-TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheCompleteJob) {
+TEST_F(ClusterOutcome, AHostThatStaysPartitionedFailsWithoutClaimingToKnowTheOutcome) {
   define_loop(3, "--takeover-after 100ms --recover-timeout 10s");
   start_job(3);
   block_links({2}, {0, 1});
   open_gate();
   expect_exit_status({0, 1}, 0);
-  const int exit_status = wait_for_exit(2).exit_status;
-  ASSERT_THAT(exit_status, testing::AnyOf(0, 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 1");
+  const ProcessResult result = wait_for_exit(2);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error,
+              testing::ContainsRegex("this host has failed without learning the job's outcome[^\n]*\n$"));
 }
 
 TEST_F(ClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
@@ -148,6 +139,9 @@ TEST_F(ClusterOutcome, WithMarksACallAfterTheLastLoopSurvivesAPartitionInItsFina
   ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
   expect_exit_status({0, 1, 2}, 0);
 }
+
+// See journal/bugs/loop/partition-at-the-end-of-a-loop.md.
+using KnownIssueClusterOutcome = ClusterOutcome;
 
 TEST_F(KnownIssueClusterOutcome, AProgramThatEndsWithALoopSurvivesAPartitionInItsFinalBarrier) {
   create_directory(get_output_directory().replace_filename("no-barrier"));
