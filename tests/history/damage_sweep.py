@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Damages each kind of file that a finished or killed night has stored, or rearranges its directories, and resumes it.
 
-The trade files stay intact, so all hosts must finish with the right books, records and export. It prints one JSON
-object for each job, and keeps the directory of a job with a violation.
+The trade files stay intact, so all hosts must finish with the right books, records and export. A file that the user may
+not read can be another run's, so a host may name it and fail instead; the resume after a chmod must then succeed. It
+prints one JSON object for each job, and keeps the directory of a job with a violation.
 """
 
 import argparse
@@ -25,11 +26,11 @@ from job import wait_until
 
 # All hosts are killed once the first reaches such an operation. "finished" is a night without a fault.
 KILL_POINTS = {"conversion": r"create\t.*output/events/.*\.cells", "steps": r"create\t.*output/commit-",
-               "export": r"create\t.*export/.*_export\.json"}
+               "export": r"create\t.*export/.*/published-"}
 DAMAGES = ("flip", "truncate", "empty", "delete", "forbid")
 CHANGES = ("fewer-hosts", "more-hosts", "copy-output", "copy-export", "merge-output", "swap-disks", "mix-attempts",
            "mix-events", "mix-host-counts", "mix-host-counts-first")
-STORED_NAMES = ("output", "export", "closing.csv")
+STORED_NAMES = ("output", "export")
 ID_PATTERN = re.compile(r"[0-9a-f]{8,}|[0-9]+")
 # Root then needs a file's permissions like any other user.
 WITHOUT_OVERRIDE = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]
@@ -84,7 +85,7 @@ class DamageJob(DiskFaultJob):
     def list_files(self, machine: int) -> dict[Path, str]:
         """Returns the kind of each stored file."""
         disk = self._get_disk(machine)
-        paths = [path for name in STORED_NAMES for path in [disk / name, *(disk / name).rglob("*")] if path.is_file()]
+        paths = [path for name in STORED_NAMES for path in (disk / name).rglob("*") if path.is_file()]
         return {path: ID_PATTERN.sub("N", str(path.relative_to(disk))) for path in paths}
 
     def _start_new_job(self, host_count: int) -> None:
@@ -96,7 +97,7 @@ class DamageJob(DiskFaultJob):
     def _mix_attempts(self, case: Case) -> list[str]:
         """One machine gets its files from an attempt on empty disks."""
         machine = 0 if case.action == "mix-host-counts-first" else 1
-        names = ["output/events"] if case.action == "mix-events" else ["output", "export"]
+        names = ("output/events",) if case.action == "mix-events" else STORED_NAMES
         other_directory = self._directory / "other-attempt"
         other_directory.mkdir()
         other_job = DamageJob(self._program, self._night, self._network, other_directory)
@@ -122,7 +123,7 @@ class DamageJob(DiskFaultJob):
             name = case.action.partition("-")[2]
             copy_tree(disks[0] / name, disks[1] / name, keeps_target=case.action.startswith("merge-"))
         elif case.action == "swap-disks":
-            for name in ("output", "export"):
+            for name in STORED_NAMES:
                 for source, target in ((disks[0], self._directory), (disks[1], disks[0]), (self._directory, disks[1])):
                     copy_tree(source / name, target / name)
         elif case.action.startswith("mix-"):
@@ -130,14 +131,29 @@ class DamageJob(DiskFaultJob):
         self._has_gathered_files = case.action in CHANGES
         return violations
 
+    def resume_night(self, case: Case) -> list[str]:
+        """Returns the violations."""
+        violations = self.run_night(None)
+        if case.action != "forbid" or not violations:
+            return violations
+        statuses = [launcher.wait_for_exit(0) for launcher in self._launchers]
+        failures = [line for line, status in zip(self.read_last_lines(), statuses) if status != 0]
+        is_confined = len(case.machines) == HOST_COUNT or len(failures) == 1
+        if not failures or not is_confined or not all("Permission denied" in line for line in failures):
+            return violations
+        for machine in MACHINES:
+            for path in self.list_files(machine):
+                path.chmod(0o644)
+        return [f"after chmod: {violation}" for violation in self.run_night(None)]
+
     def _check_results(self, machines: list[int]) -> list[str]:
         """An export keeps the copies that its user has gathered, and its readers use only the listed files."""
         marker = self._get_disk(machines[0]) / "export/_export.json"
         if self._has_gathered_files and marker.exists():
-            hosts = {file["name"]: file["host"] for file in json.loads(marker.read_text())["files"]}
+            owners = {file["name"]: Path(file["directory"]) for file in json.loads(marker.read_text())["files"]}
             for machine in machines:
                 for path in (self._get_disk(machine) / "export").glob("part-*"):
-                    if hosts.get(path.name, machine) != machine:
+                    if owners.get(path.name, path.parent) != path.parent:
                         path.unlink()
         return super()._check_results(machines)
 
@@ -147,7 +163,7 @@ def run_case(program: Path, night: NightInput, root: Path, case: Case) -> dict[s
     with create_network(HOST_COUNT) as network:
         job = DamageJob(program, night, network, directory)
         violations = [f"before the resume: {violation}" for violation in job.prepare_resume(case)]
-        violations = violations or job.run_night(None)
+        violations = violations or job.resume_night(case)
     report = {**case._asdict(), "violations": violations}
     if violations:
         return report | {"last_lines": job.read_last_lines(), "directory": str(directory)}

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -10,9 +11,11 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <filesystem>
 
 #include "system/file.hpp"
 #include "system/file_io.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -101,7 +104,7 @@ class KernelFileSystem final : public FileSystem {
     if (result != -EINVAL && result != -ENOSYS) return result;
     // NFS has no RENAME_NOREPLACE, but its link is exclusive.
     result = retry_on_interrupt([&] { return ::link(old_path.c_str(), new_path.c_str()); });
-    if (result == 0) return remove_file(old_path);
+    if (result == 0) return remove_linked_name(old_path, new_path);
     if (result != -EPERM && result != -EOPNOTSUPP && result != -ENOSYS) return result;
     // Some FUSE file systems have neither. A job that loses this race fails when it checks the manifest again.
     if (::access(new_path.c_str(), F_OK) == 0) return -EEXIST;
@@ -118,6 +121,19 @@ class KernelFileSystem final : public FileSystem {
 };
 
 }  // namespace
+
+// Only a rename takes a name atomically, so the file is examined afterwards.
+FileSystem::Result remove_linked_name(const std::string& old_path, const std::string& new_path) {
+  FileSystem& file_system = get_kernel_file_system();
+  const std::string taken_path = fmt::format("{}.{:016x}.tmp", new_path, generate_random_id());
+  if (const FileSystem::Result result = file_system.rename_file(old_path, taken_path); result < 0)
+    return result == -ENOENT ? 0 : result;
+  std::error_code error;
+  // If yet another file has taken the name meanwhile, this one stays under the temporary name.
+  if (!std::filesystem::equivalent(taken_path, new_path, error) && ::link(taken_path.c_str(), old_path.c_str()) != 0)
+    return 0;
+  return file_system.remove_file(taken_path);
+}
 
 FileSystem& get_kernel_file_system() {
   // Never destroyed, because a thread that is blocked in a system call can outlive main().

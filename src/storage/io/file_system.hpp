@@ -55,4 +55,7 @@ class FileSystem {
 
 [[nodiscard]] FileSystem& get_kernel_file_system();
 
+// The second half of a rename by link(2). It keeps a file that another process has put at old_path since that link.
+FileSystem::Result remove_linked_name(const std::string& old_path, const std::string& new_path);
+
 }  // namespace rankscan::storage
