@@ -43,6 +43,13 @@ add_test(NAME history.night
                  ${CMAKE_CURRENT_SOURCE_DIR}/replay_campaign.py night --single-fault --seed 4 --jobs 8 --parallel 1
                  --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(history.night PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
+add_test(NAME history.damage
+         COMMAND sh -c "rm -rf damage && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
+                 ${CMAKE_CURRENT_SOURCE_DIR}/damage_sweep.py damage --parallel 1
+                 --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --match "^finished (mix-host-counts |merge-output)"
+                 "^finished flip output/(manifest.json|events/.*cells) 3" "^conversion flip .*/checkpoint-.*cells 3"
+                 "^conversion truncate .*/rows/N-N 3")
+set_tests_properties(history.damage PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 if(RANKSCAN_ARROW_PYTHON)
   add_test(NAME history.night-model
            COMMAND ${RANKSCAN_ARROW_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/model_campaign.py night-model --jobs 12

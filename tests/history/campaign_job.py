@@ -66,7 +66,6 @@ class CampaignJob:
         self._has_stop_request = False
         self._earlier_violations: list[str] = []  # Of the launchers before the latest resume.
         self._stage_readers: dict[int, StageReader] = {}  # Of each machine's latest launcher.
-        self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
     def __enter__(self) -> "CampaignJob":
@@ -254,8 +253,6 @@ class CampaignJob:
         self.machines = list(range(self._input.host_count))
         self._losses.clear()
         self.record_event("repair")
-        if self._corrupted_directory:  # As docs/reference/output-directory.md says.
-            (self._corrupted_directory / "manifest.json").unlink()
         for pattern in ("export/part-*", *(["output/part-*"] if self._is_shared else ["output/events/*"])):
             corrupt_files(self.get_directory(generator.choice(self.machines)), generator, pattern)
         self.resume_job()
@@ -308,7 +305,6 @@ class CampaignJob:
         omitted = generator.choice([path for path in directories if path.parent.name == ERASED_NAME] or directories)
         self.record_event(f"omit {omitted.relative_to(self._directory)}")
         corrupt_files(omitted, generator)
-        self._corrupted_directory = omitted
         others = [directory for directory in directories if directory != omitted]
         return violations + [f"the records of {[path.parent.name for path in selection]} are wrong or missing: {error}"
                              for selection in (others, [omitted, *others])

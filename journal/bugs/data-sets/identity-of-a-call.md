@@ -17,8 +17,6 @@ name, and `allocate_origin_id` adds the job and the stage. The tests are in `Dat
 Calls of `open_data_set` without a name are now numbered by their distinct paths. A restarted rank that omitted the first would get its result for the second, so the
 result has each host's path, and that rank fails: `ARestartedRankThatOmitsACallDoesNotGetItsSet`. A host that was not in the job at the call cannot check that.
 
-A subgroup that returns to a mark of its own still counts its repeated call as a new one, and refuses the durable set of the first unless it resumes.
-
 ## The manifest (L6, L14)
 A run's id was a sum over its entries, and the manifest a JSON object, so the entries of one name had no order and only the last was stored. Later entries
 of a name are now called `NAME #2` and so on; the ids of all other runs are unchanged. A run of release 0.4 with such entries resumes if the old sum and

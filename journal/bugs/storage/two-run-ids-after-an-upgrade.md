@@ -1,4 +1,4 @@
-# Open: one replay gets two run ids after an upgrade
+# One replay got two run ids after an upgrade
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -7,7 +7,6 @@ and `rankscan records` refuses the set. Nothing is lost: without the old directo
 
 **Cause.** This version's run id also covers the operator and the initial carry. A job keeps an earlier release's id only if it finds one of its directories at the start.
 
-**Not fixed, and not tried.** Every block carries its run's id, and a manifest never changes. So the returning host would have to write and read blocks of two ids, or discard a directory
-whose identity it cannot prove.
+**Fix.** The two count as [attempts at one run](../night/derived-data-blocked-resumes.md#directories-of-several-attempts-n15-o13-l16). The job continues the one whose id covers the whole identity, and ignores the other's files.
 
-**Test,** expected to fail: `KnownIssueChangedInput.AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain`.
+**Test.** `ChangedInput.AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain`.

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "process/harness/subprocess.hpp"
+#include "harness/subprocess.hpp"
 
 namespace rankscan::test {
 namespace {
