@@ -42,6 +42,10 @@ class Case(NamedTuple):
     action: str  # One of DAMAGES or CHANGES.
     file_kind: str = ""
     machines: tuple[int, ...] = ()  # Those with the damage.
+    is_shared: bool = False  # All machines use the first one's directories.
+
+    def describe_case(self) -> str:
+        return f"{self.end} {self.action} {self.file_kind} {'shared' if self.is_shared else len(self.machines)}"
 
 
 def damage_file(path: Path, damage: str) -> None:
@@ -66,6 +70,7 @@ def copy_tree(source: Path, target: Path, keeps_target: bool = False) -> None:
 
 class DamageJob(DiskFaultJob):
     _has_gathered_files = False
+    _is_shared = False
 
     def run_first_job(self, case: Case) -> list[str]:
         """Returns the violations."""
@@ -111,6 +116,11 @@ class DamageJob(DiskFaultJob):
         """Runs the first job, and changes its files. Returns the violations."""
         disks = list(map(self._get_disk, MACHINES))
         self._start_new_job(2 if case.action == "more-hosts" else HOST_COUNT)
+        self._is_shared = case.is_shared
+        for name in STORED_NAMES if case.is_shared else ():
+            (disks[0] / name).mkdir()
+            for disk in disks[1:]:
+                (disk / name).symlink_to(disks[0] / name)
         violations = self.run_first_job(case)
         for machine in case.machines:
             for path in [path for path, kind in self.list_files(machine).items() if kind == case.file_kind]:
@@ -138,7 +148,7 @@ class DamageJob(DiskFaultJob):
             return violations
         statuses = [launcher.wait_for_exit(0) for launcher in self._launchers]
         failures = [line for line, status in zip(self.read_last_lines(), statuses) if status != 0]
-        is_confined = len(case.machines) == HOST_COUNT or len(failures) == 1
+        is_confined = len(case.machines) == HOST_COUNT or case.is_shared or len(failures) == 1
         if not failures or not is_confined or not all("Permission denied" in line for line in failures):
             return violations
         for machine in MACHINES:
@@ -148,6 +158,11 @@ class DamageJob(DiskFaultJob):
 
     def _check_results(self, machines: list[int]) -> list[str]:
         """An export keeps the copies that its user has gathered, and its readers use only the listed files."""
+        if self._is_shared:
+            disk = self._get_disk(0)
+            error = self._night.check_records([disk / "output"])
+            return [*self._night.check_closing_files(list(map(self._get_disk, machines))), *([error] if error else []),
+                    *self._night.check_export([disk], []), *self._night.check_local_records([disk / "output"], 1)]
         marker = self._get_disk(machines[0]) / "export/_export.json"
         if self._has_gathered_files and marker.exists():
             owners = {file["name"]: Path(file["directory"]) for file in json.loads(marker.read_text())["files"]}
@@ -186,10 +201,11 @@ def list_cases(program: Path, night: NightInput, root: Path) -> list[Case]:
         name: next(index for index, operation in enumerate(operations) if re.search(pattern, operation))
         for name, pattern in KILL_POINTS.items()}
     cases = [Case(*end, change) for end in ends.items() for change in CHANGES]
+    cases += [Case(*end, change, is_shared=True) for end in ends.items() for change in ("fewer-hosts", "more-hosts")]
     for end in ends.items():
         kinds = sorted(run_trial(program, night, root, Case(*end, ""))[1])
-        cases += [Case(*end, damage, kind, machines)
-                  for kind in kinds for damage in DAMAGES for machines in ((1,), MACHINES)]
+        cases += [Case(*end, damage, kind, *scope) for kind in kinds for damage in DAMAGES
+                  for scope in (((1,), False), (MACHINES, False), ((0,), True))]
     return cases
 
 
@@ -197,7 +213,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="for the input, which later sweeps reuse, and the jobs")
     parser.add_argument("--match", nargs="+", default=[""],
-                        help="only the cases whose 'END ACTION FILE_KIND MACHINE_COUNT' has one of these patterns")
+                        help="only the cases whose 'END ACTION FILE_KIND SCOPE' has one of these patterns; SCOPE is "
+                             "the number of machines with the damage, or 'shared'")
     parser.add_argument("--parallel", type=int, default=4, help="the number of jobs that run at once")
     parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/release/bin")
     return parser.parse_args()
@@ -209,7 +226,7 @@ def main() -> int:
     root = arguments.directory.resolve()
     night = TinyAmendedInput(str(program), root, STEP_COUNT, RANK_COUNT, HOST_COUNT)
     cases = [case for case in list_cases(program, night, root)
-             if re.search("|".join(arguments.match), f"{case.end} {case.action} {case.file_kind} {len(case.machines)}")]
+             if re.search("|".join(arguments.match), case.describe_case())]
     print(f"running {len(cases)} jobs", file=sys.stderr)
     passed_count = 0
     with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:

@@ -94,8 +94,10 @@ void remove_unused_scratch_files(const std::filesystem::path& directory) {
 // Repeats the stages of the conversion, but packs only the blocks whose cells `events` has lost.
 void repair_events(Communicator& communicator, const IngestOptions& options, const DataSet& events) {
   if (is_of_release_0_4(describe_event_set(events).read_metadata())) {
-    throw InputError(fmt::format("no host has an intact copy of some events in {}, which release 0.4.0 has converted; resume the job to convert all of them again",
-                                 options.directory.native()));
+    throw InputError(
+        fmt::format("no host has an intact copy of some events in {}, which release 0.4.0 has converted; resume the "
+                    "job to convert all of them again",
+                    options.directory.native()));
   }
   const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
   StageRunner stages(communicator, options);
