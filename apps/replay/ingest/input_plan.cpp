@@ -73,6 +73,7 @@ IngestedInput import_legacy_shares(StageRunner& stages, const fs::path& path) {
   DataSetOptions options{{.is_stop_requested = ingest.is_stop_requested, .on_progress = ingest.on_progress}};
   options.directory = ingest.scratch_directory / "stage-0";  // StageRunner counts from 1.
   options.copy_count = ingest.copy_count;
+  options.io_timeout = ingest.io_timeout;
   return import_shards(stages.get_communicator(), path, read_manifest_file(get_manifest_path(path), path),
                        std::move(options), true);
 }
@@ -81,7 +82,8 @@ IngestedInput open_shards(StageRunner& stages, const PlannedFile& file) {
   std::optional<DataSet> events = open_data_set(stages.get_communicator(), file.input.path,
                                                 {.waits_for_partitions = true,
                                                  .stage = "open shards",
-                                                 .is_stop_requested = stages.get_options().is_stop_requested});
+                                                 .is_stop_requested = stages.get_options().is_stop_requested,
+                                                 .io_timeout = stages.get_options().io_timeout});
   if (!events) throw_incomplete_shards(file.input.path);
   auto input = std::make_shared<const IngestedInput>(describe_event_set(std::move(*events)));
   const EventSetReader reader(input);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <utility>
 
+#include "rankscan/recovery.hpp"
 #include "replay/hash.hpp"
 #include "replay/ingest/part_parser.hpp"
 
@@ -153,15 +154,35 @@ std::uint64_t RowSpool::estimate_row_count(std::size_t part_id) const {
 
 TaskLocality RowSpool::get_locality(std::size_t part_id) {
   if (has_one_host_) return TaskLocality::kAvailable;
-  const std::scoped_lock lock(locality_mutex_);
+  std::unique_lock lock(locality_mutex_);
   if (!stored_names_) stored_names_ = files_.list_names();
   const std::size_t file = get_part(part_id).file_index;
   const bool is_stored = stored_names_->contains(make_name(parts_[part_id]));
   // Without the file's hash, only the file itself shows that the stored rows are its own.
-  if (is_stored && !plan_.files[file].needs_hash) return TaskLocality::kPreferred;
+  const bool may_have_rows = is_stored && !plan_.files[file].needs_hash;
+  if (may_have_rows && verified_parts_.empty()) return TaskLocality::kPreferred;
   available_files_[file] = available_files_[file] || is_file_available(plan_.files[file].input, false);
-  if (!available_files_[file]) return TaskLocality::kUnavailable;
-  return is_stored ? TaskLocality::kPreferred : TaskLocality::kAvailable;
+  if (available_files_[file]) return is_stored ? TaskLocality::kPreferred : TaskLocality::kAvailable;
+  lock.unlock();
+  return may_have_rows && verify_stored_rows(part_id) ? TaskLocality::kPreferred : TaskLocality::kUnavailable;
+}
+
+bool RowSpool::verify_stored_rows(std::size_t part_id) try {
+  if (const std::scoped_lock lock(locality_mutex_); verified_parts_.contains(part_id)) return verified_parts_[part_id];
+  std::ignore = load_part(part_id, {}, [](std::size_t /*block_number*/, const BlockBatch& /*batch*/) {});
+  const std::scoped_lock lock(locality_mutex_);
+  return verified_parts_[part_id] = true;
+} catch (const RecoveryRequest&) {
+  return false;
+}
+
+// The recovery asks all hosts for their localities again.
+void RowSpool::request_other_host(std::size_t part_id) {
+  const std::size_t file = get_part(part_id).file_index;
+  const std::scoped_lock lock(locality_mutex_);
+  available_files_[file] = verified_parts_[part_id] = false;
+  throw RecoveryRequest(
+      fmt::format("this host has neither {} nor its intact parsed rows", plan_.files[file].input.path));
 }
 
 std::string RowSpool::make_name(const PartState& state) const {
@@ -226,6 +247,7 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
                                       const TaskContext& context, const BatchVisitor& visit_batch) {
   const PartState& state = parts_[part_id];
   const PlannedFile& file = plan_.files[state.part.file_index];
+  if (!is_file_available(file.input, has_one_host_)) request_other_host(part_id);
   const std::string& path = file.input.get_data_path();
   const auto verify_file = [&]() -> std::uint64_t {
     if (version.ranges.empty()) return 0;

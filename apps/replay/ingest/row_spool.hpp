@@ -11,6 +11,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <unordered_map>
 #include <unordered_set>
 #include <vector>
 
@@ -86,6 +87,8 @@ class RowSpool {
   [[nodiscard]] std::string make_block_name(const PartState& state, std::size_t block_number) const;
   // With the hash of this host's copy, if the plan lacks it.
   [[nodiscard]] FileVersion complete_version(const PlannedFile& file) const;
+  [[nodiscard]] bool verify_stored_rows(std::size_t part_id);
+  [[noreturn]] void request_other_host(std::size_t part_id);
   // The caller holds the part's mutex. If `hashes_file`, `version` lacks the hash of the whole file, which is
   // compressed.
   PartSummary parse_and_store(std::size_t part_id, FileVersion version, bool hashes_file, const TaskContext& context,
@@ -102,6 +105,8 @@ class RowSpool {
   std::mutex locality_mutex_;
   std::optional<std::unordered_set<std::string>> stored_names_;
   std::vector<bool> available_files_;
+  // Whether the stored rows of a part without its file are intact. Their names are trusted until one was not.
+  std::unordered_map<std::size_t, bool> verified_parts_;
 };
 
 }  // namespace rankscan::replay

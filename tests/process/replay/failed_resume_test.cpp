@@ -1,7 +1,4 @@
-// A resume or a reader should succeed while the trade files or another copy are intact. See
-// journal/bugs/tests/open-bugs.md.
-#include <gtest/gtest-spi.h>
-
+// A resume or a reader succeeds while the trade files or another copy are intact.
 #include <csignal>
 
 #include "replay/host_directories.hpp"
@@ -13,10 +10,6 @@ namespace fs = std::filesystem;
 
 class Resume : public HostDirectories {
  protected:
-  static void expect_failure(const ProcessResult& result, const std::string& cause) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, cause);
-  }
-
   static std::string get_output(const ProcessResult& result) {
     EXPECT_EQ(result.exit_status, 0) << result;
     return result.standard_output;
@@ -26,24 +19,41 @@ class Resume : public HostDirectories {
     fs::copy(fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored" / name, get_path(host, target_name),
              fs::copy_options::recursive);
   }
+
+  // Host 0 has parsed the file in a killed job. `change_files` then gives host 1 the only copy.
+  void resume_with_rows_on_other_host(const std::function<void()>& change_files) {
+    write_file({0}, "trades.csv", make_trades(0));
+    const std::string words = "replay -n 2 --trades trades.csv --output output --closing closing.csv --resume";
+    set_fault({0}, {"block", "mkdir", "events.tmp/checkpoint-"});
+    start_job({0, 1}, words);
+    ASSERT_TRUE(wait_for_fault());
+    for (const int host : {0, 1}) kill_host(host);
+    wrappers_.clear();
+    remove(get_path(0, "trades.csv"));
+    change_files();
+    get_output(run_on_hosts({0, 1}, words));
+    get_output(run_on_machine("replay -n 1 --trades trades.csv --closing expected.csv", 1));
+    EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(1, "expected.csv")));
+  }
 };
 
-using KnownIssueResume = Resume;
-
-TEST_F(KnownIssueResume, TheParsedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored) {
+TEST_F(Resume, TheParsedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
-  std::string trades = make_trades(0);
-  write_file({0}, "trades.csv", trades);
-  const std::string words = "replay -n 2 --trades trades.csv --output output --resume";
-  set_fault({0}, {"block", "mkdir", "events.tmp/checkpoint-"});
-  start_job({0, 1}, words);
-  ASSERT_TRUE(wait_for_fault());
-  for (const int host : {0, 1}) kill_host(host);
-  wrappers_.clear();
-  remove(get_path(0, "trades.csv"));
-  trades[trades.size() - 2] ^= 1;
-  write_file({1}, "trades.csv", trades);
-  expect_failure(run_on_hosts({0, 1}, words), "cannot open trades.csv");
+  resume_with_rows_on_other_host([&] {
+    std::string trades = make_trades(0);
+    trades[trades.size() - 2] ^= 1;
+    write_file({1}, "trades.csv", trades);
+  });
+}
+
+TEST_F(Resume, DamagedRowsOfAFileThatOnlyOtherHostsNowHaveAreIgnored) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  resume_with_rows_on_other_host([&] {
+    write_file({1}, "trades.csv", make_trades(0));
+    for (const auto& entry : fs::directory_iterator(get_path(0, "output/events.tmp/rows"))) {
+      if (entry.path().native().ends_with("-0")) resize_file(entry, 1);
+    }
+  });
 }
 
 TEST_F(Resume, ADirectoryOfAnAttemptWithAnotherHostCountIsUsedOrIgnored) {
