@@ -109,7 +109,8 @@ class DiskFaultJob:
         disks = list(map(self._get_disk, machines))
         violations += self._night.check_closing_files(disks)
         violations += self._night.check_export(disks, [])
-        directories = [disk / "output" for disk in disks if any(disk.glob("output/commit-*"))]
+        # A host that is evicted in the commit can have a commit record without the last checkpoint, but has no result.
+        directories = [disk / "output" for disk, text in zip(disks, outputs) if text]
         violations += self._night.check_local_records(directories, 2)
         if error := self._night.check_records(directories):
             violations.append(f"the records are wrong or missing: {error}")
