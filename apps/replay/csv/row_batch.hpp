@@ -58,7 +58,8 @@ struct Amendment {
   std::string account{};
   std::string symbol{};
   std::optional<StatedPayment> payment{};  // Of a cancellation. The signs of its amount and charges say nothing.
-  std::uint64_t scope_hash = 0;            // Of a hidden amendment with an undeclared key, for make_scoped_key().
+  std::uint64_t scope_hash =
+      0;  // With an undeclared key: for make_scoped_key(), or of a reversal for make_skipped_key().
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
@@ -70,6 +71,12 @@ struct Amendment {
 // An undeclared key together with the book and the side of its row, as an element of RowBatch::omitted_keys.
 [[nodiscard]] inline std::string make_scoped_key(std::string_view key, std::uint64_t scope_hash) {
   return std::string(key).append(1, '\0').append(reinterpret_cast<const char*>(&scope_hash), sizeof scope_hash);
+}
+
+// The key of any skipped row that cancels no trade, as an element of RowBatch::omitted_keys. `book_hash` is 0 for a
+// declared key.
+[[nodiscard]] inline std::string make_skipped_key(std::string_view key, std::uint64_t book_hash) {
+  return make_scoped_key(key, book_hash).append(1, '\0');
 }
 
 // The amount of an event that pays for the whole position, which no single row can check.
@@ -104,6 +111,8 @@ struct RowBatch {
   std::vector<TextColumn> kept_columns;  // As in Schema::get_kept_names(), each with one element for each row.
 
   // Those that omitted rows define, if their filter may also omit an amendment. An undeclared one is also scoped.
+  // The key of each skipped row follows, as of make_skipped_key. It is empty unless `collects_omitted_keys`.
+  bool collects_omitted_keys = false;
   TextColumn omitted_keys;
 
   // By ascending row.

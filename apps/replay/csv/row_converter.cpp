@@ -201,6 +201,10 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   if (fields_.size() >= layout_.shape.names.size()) check_repeated_path_values();
   if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() &&
       codes_.is_excluded(fields_, fields_.size() == layout_.shape.names.size())) {
+    if (batch.collects_omitted_keys && fields_.size() == layout_.shape.names.size()) {
+      fields_.insert(fields_.end(), layout_.path_values.begin(), layout_.path_values.end());
+      add_skipped_key(batch);
+    }
     return false;
   }
   layout_.shape.check_data_row(fields_, row_text, state);
@@ -209,7 +213,10 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   RowMeaning meaning;
   codes_.read_meaning(fields_, meaning);
-  if (meaning.is_omitted && !removes_trade(meaning.hidden)) add_omitted_key(meaning, batch);
+  if (batch.collects_omitted_keys && !removes_trade(meaning.hidden)) [[unlikely]] {
+    if (meaning.is_omitted) add_omitted_key(meaning, batch);
+    if (meaning.is_omitted || meaning.action == RowAction::kSkip) add_skipped_key(batch);
+  }
   if (meaning.action == RowAction::kSkip) {
     return false;
   }
@@ -361,6 +368,12 @@ void RowConverter::add_omitted_key(const RowMeaning& meaning, RowBatch& batch) t
   return;  // An omitted row may have any values, and no valid reference names such a key.
 }
 
+void RowConverter::add_skipped_key(RowBatch& batch) try {
+  batch.omitted_keys.push_back(make_skipped_key(keys_.read_key(fields_, Role::kKey), hash_book_of_key()));
+} catch (const InputError&) {
+  return;
+}
+
 // Empty if the file has no such column, or the value is null.
 [[gnu::always_inline]] inline std::string_view RowConverter::get_value(Role role) const {
   const std::size_t column = binding_.get_column(role);
@@ -436,7 +449,8 @@ Amendment RowConverter::read_amendment(const RowMeaning& meaning, const RowValue
                       .has_fee = values.has_fee,
                       .is_omitted = meaning.is_omitted,
                       .is_sale = values.is_sale,
-                      .payment = values.payment};
+                      .payment = values.payment,
+                      .scope_hash = action == RowAction::kReverse ? hash_book_of_key() : 0};
   if (!has_book && !meaning.is_omitted) {
     amendment.account = books_.read_name_part(fields_, binding_, Role::kAccount);
     amendment.symbol = books_.read_name_part(fields_, binding_, Role::kSymbol);

@@ -37,6 +37,11 @@ class RowConverter {
   [[nodiscard]] bool convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   void add_omitted_key(const RowMeaning& meaning, RowBatch& batch);
+  void add_skipped_key(RowBatch& batch);
+  // For make_skipped_key. A skipped row need not state a side.
+  [[nodiscard]] std::uint64_t hash_book_of_key() const {
+    return schema_.has_global_keys() ? 0 : hash_omitted_scope(false);
+  }
   // Whether the trade of an omitted row is a sale, or nullopt if the row does not state it.
   [[nodiscard]] std::optional<bool> read_omitted_side(const RowMeaning& meaning) const;
   [[nodiscard]] std::uint64_t hash_omitted_scope(bool is_sale) const;

@@ -239,6 +239,7 @@ TradeParser::TradeParser(const Schema& schema, const ReaderOptions& options) : s
   workers_.reserve(options.thread_count);
   do {
     workers_.push_back({BookDictionary(schema)});
+    workers_.back().batch.collects_omitted_keys = options.collects_omitted_keys;
   } while (workers_.size() < options.thread_count);
 }
 

@@ -16,6 +16,7 @@ namespace rankscan::replay {
 struct ReaderOptions {
   std::size_t thread_count = 1;  // With 1, all runs on the caller's thread. RowBatch::parser_index is below it.
   std::size_t chunk_bytes = 256 << 10;
+  bool collects_omitted_keys = false;  // As in RowBatch.
 };
 
 // Either may be unset. Both may modify the batch, or move its columns away.

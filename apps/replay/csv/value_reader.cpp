@@ -282,7 +282,8 @@ void ValueReader::read_fee(RowAction action) {
   }
   if (action == RowAction::kReverse && fee < 0) {
     throw_field_error(Role::kFee,
-                      "of a reversal may be a refund or the trade's rebate; state the fee as the trade did");
+                      "of a reversal may be a refund or the trade's rebate; state a fee with the trade's sign, and "
+                      "undo a trade with a rebate by a cancellation or an opposite trade");
   }
   if (values_.event.kind == EventKind::kTrade) {
     values_.event.fee_kind = FeeKind::kDeclared;

@@ -362,10 +362,12 @@ JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candida
 }
 
 EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary) {
-  std::vector<OmittedCorrection> corrections = std::exchange(summary.omitted_corrections, {});
+  std::vector<UnmatchedAmendment> corrections = std::exchange(summary.omitted_corrections, {});
   std::vector<HiddenConflict> conflicts = std::exchange(summary.scoped_conflicts, {});
-  if (corrections.empty() && conflicts.empty()) return {};
-  std::ranges::sort(corrections, {}, &OmittedCorrection::row_index);
+  std::vector<UnmatchedAmendment> reversals = std::exchange(summary.unmatched_reversals, {});
+  if (corrections.empty() && conflicts.empty() && reversals.empty()) return {};
+  std::ranges::sort(reversals, {}, &UnmatchedAmendment::row_index);
+  std::ranges::sort(corrections, {}, &UnmatchedAmendment::row_index);
   std::ranges::sort(conflicts, {}, &HiddenConflict::row_index);
   std::vector<std::string> scoped_keys;
   scoped_keys.reserve(conflicts.size());  // key_indices refers to its elements.
@@ -374,8 +376,10 @@ EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary)
     scoped_keys.push_back(make_scoped_key(conflict.referenced_key, conflict.scope_hash.value_or(0)));
     key_indices.emplace(scoped_keys.back(), static_cast<std::uint32_t>(key_indices.size()));
   }
-  for (const OmittedCorrection& correction : corrections) {
-    key_indices.emplace(correction.referenced_key, static_cast<std::uint32_t>(key_indices.size()));
+  for (const auto* const amendments : {&corrections, &reversals}) {
+    for (const UnmatchedAmendment& amendment : *amendments) {
+      key_indices.emplace(amendment.referenced_key, static_cast<std::uint32_t>(key_indices.size()));
+    }
   }
   const std::vector<bool> is_found = input.find_omitted_keys(key_indices);
   EarliestError error;
@@ -384,7 +388,7 @@ EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary)
     const HiddenConflict& conflict = conflicts[index];
     error.report_error(conflict.row_index, [&] { return describe_conflict(input.get_layout(), conflict); });
   }
-  for (const OmittedCorrection& correction : corrections) {
+  for (const UnmatchedAmendment& correction : corrections) {
     if (is_found[key_indices.at(correction.referenced_key)]) continue;
     error.report_error(correction.row_index, [&] {
       return fmt::format(
@@ -392,6 +396,16 @@ EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary)
           "out of a book that the filters select. If that trade is of an earlier night, correct it by a reversal and a "
           "new trade; otherwise declare the key",
           input.get_layout().describe_row(correction.source), quote_key(correction.referenced_key));
+    });
+  }
+  for (const UnmatchedAmendment& reversal : reversals) {
+    if (!is_found[key_indices.at(reversal.referenced_key)]) continue;
+    error.report_error(reversal.row_index, [&] {
+      return fmt::format(
+          "{}: the reversal refers to the key of a row that a filter or its action skips; skip the reversal too. If "
+          "its trade is of an earlier night, declare that trade's time with the role original-time, or pass "
+          "--duplicates keep",
+          input.get_layout().describe_row(reversal.source));
     });
   }
   return error;

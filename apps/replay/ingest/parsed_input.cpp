@@ -235,6 +235,7 @@ std::string ParsedInput::finish_file(const std::string& path, const FileSummary&
     return fmt::format("{}: {}", path, error.what());
   }
   skipped_row_count_ += summary.skipped_row_count;
+  layout_.has_skipped_rows = skipped_row_count_ > 0 || !plan_.schema.filters.empty();
   if (summary.footer_line != 0) {
     input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", path, summary.footer_line));
   }
@@ -288,8 +289,9 @@ std::vector<bool> ParsedInput::find_omitted_keys(const KeyIndices& key_indices) 
         if (entry != key_indices.end()) indices.push_back(entry->second);
       }
     };
-    static_cast<void>(
-        parse_part(plan_.files[part.file_index], part, input_.schema, {1, plan_.limits.chunk_bytes}, add_keys, {}));
+    static_cast<void>(parse_part(plan_.files[part.file_index], part, input_.schema,
+                                 {.chunk_bytes = plan_.limits.chunk_bytes, .collects_omitted_keys = true}, add_keys,
+                                 {}));
     static_cast<void>(spool_.verify_local_copy(part.file_index));
     return indices;
   };

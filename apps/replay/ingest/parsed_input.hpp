@@ -76,7 +76,7 @@ class ParsedInput {
   [[nodiscard]] RowBlock open_block(std::size_t block_index, const TaskContext& context,
                                     BlockPasses passes = BlockPasses::kOne);
 
-  // Collective. Returns, by index, whether a row of an omitted book defines each key. It parses the files again,
+  // Collective. Returns, by index, whether RowBatch::omitted_keys has each key. It parses the files again,
   // because no block has such rows.
   [[nodiscard]] std::vector<bool> find_omitted_keys(const KeyIndices& key_indices);
 

@@ -89,6 +89,9 @@ void ReconciledInput::describe_input(CheckedEvents events) {
   for (const PlannedFile& file : plan.files) {
     if (file.stored) stored_inputs.push_back(&file.stored->description.metadata);
   }
+  if (std::ranges::any_of(stored_inputs, [](const InputMetadata* input) { return is_of_release_0_4(*input); })) {
+    mark_as_of_release_0_4(metadata);
+  }
   const bool has_text_files = stored_inputs.empty() || stored_inputs.size() < plan.files.size();
   store_declarations(plan.schema, has_text_files, stored_inputs, metadata);
   check_stored_declarations(plan.schema, metadata);

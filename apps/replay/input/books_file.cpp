@@ -16,6 +16,7 @@
 #include "replay/input/text.hpp"
 #include "replay/migration/legacy_books.hpp"
 #include "replay/reconciliation/amendment_history.hpp"
+#include "replay/schema/time_relation.hpp"
 #include "replay/schema/time_text.hpp"
 #include "replay/schema/vocabulary.hpp"
 
@@ -51,6 +52,7 @@ std::string format_header(Column first, Column last) {
 
 // Returns kColumnCount for another name.
 std::size_t find_column(std::string_view name) {
+  if (name.find('%') != std::string_view::npos) return kColumnCount;
   if (equals_ignoring_case(name, "ccy")) return kCurrencyColumn;
   return std::ranges::find(kColumnNames, normalize_name(name), normalize_name) - kColumnNames.begin();
 }
@@ -322,6 +324,8 @@ class BookTableParser {
     for (std::size_t index = 0; index < kStateSize; ++index) {
       if (!fields_[kPositionColumn + index]) continue;
       if (!*number) throw_value_error(row, kPositionColumn + index, "a decimal number");
+      if (index == kPosition && !(*number)->currency.empty())
+        throw_value_error(row, kPositionColumn, "a number of units");
       book.state[index] = (*number)->value;
       currency = merge_currencies(*currency, (*number++)->currency);
       if (!currency) throw_value_error(row, kPositionColumn + index, "in the currency of the row");
@@ -468,7 +472,16 @@ std::vector<BookRow> read_books_file(const std::filesystem::path& path, const Bo
 
 void assume_final_settlement(BookRow& book) noexcept {
   if (book.last_position_event_time == kUntimedEventMark) return;
-  book.last_position_event_time = has_date(book.last_time) ? book.last_time : kUnknownHistoryMark;
+  // After a late batch, that release's last time precedes the events of the earlier ones.
+  EventTime& time = book.last_position_event_time;
+  const TimeRelation relation = !has_date(book.last_time) ? TimeRelation::kUnknown
+                                : has_date(time)          ? compare_times(time, book.last_time)
+                                                          : TimeRelation::kEarlier;
+  if (relation == TimeRelation::kUnknown) {
+    time = kUnknownHistoryMark;
+  } else if (relation == TimeRelation::kEarlier || (relation == TimeRelation::kEqual && !time.is_date())) {
+    time = book.last_time;
+  }
 }
 
 void adopt_composed_names(std::span<BookRow> books, std::span<const std::string> input_names) {

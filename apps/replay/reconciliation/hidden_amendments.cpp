@@ -37,6 +37,9 @@ void HiddenAmendmentCheck::add_kept_row(const Row& row, bool is_reference, std::
   if (is_reference && !trades_.contains(scope)) return;
   KeptTrades& trades = trades_[scope];
   if (!is_reference) {
+    if (auto removal = omitted_removals_.extract(scope)) {
+      reinstatements_.emplace_back(std::move(removal.mapped())).trade_source = row.source;
+    }
     trades.source = last_sources_[event.quantity < 0 ? 1 : 0].emplace(row.source);
     trades.standing_count = has_global_keys_ ? 1 : trades.standing_count + row_count;
   } else if (is_trade) {
@@ -67,6 +70,9 @@ void HiddenAmendmentCheck::add_hidden_row(const Row& row) {
     }
     return;
   }
+  if (layout_.schema.reinstates_cancelled_trades && removes_trade(amendment.hidden)) {
+    omitted_removals_.insert_or_assign(make_scope(book_name, amendment.is_sale), conflict);
+  }
   // A reversal needs no trade in its book.
   if (amendment.hidden == HiddenAmendment::kReversal && amendment.has_side && !book_name.empty()) return;
   // Both sides of a trade may have one undeclared key.
@@ -81,7 +87,7 @@ void HiddenAmendmentCheck::add_hidden_row(const Row& row) {
 }
 
 std::vector<HiddenConflict> HiddenAmendmentCheck::list_conflicts() const {
-  std::vector<HiddenConflict> conflicts;
+  std::vector<HiddenConflict> conflicts = reinstatements_;
   std::array<bool, 2> has_standing_trade{};  // By side.
   for (const auto& [scope, trades] : trades_) {
     if (trades.standing_count == 0) continue;

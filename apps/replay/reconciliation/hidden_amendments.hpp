@@ -67,6 +67,10 @@ class HiddenAmendmentCheck {
   const InputLayout& layout_;
   bool has_global_keys_;
   std::map<Scope, KeptTrades> trades_;
+  // With Schema::reinstates_cancelled_trades: the hidden cancellations of omitted trades, and those that a kept row
+  // follows.
+  std::map<Scope, HiddenConflict> omitted_removals_;
+  std::vector<HiddenConflict> reinstatements_;
   std::array<std::optional<SourceRow>, 2> last_sources_;  // Of the kept purchases and sales.
   // Those with a scope_hash, each with its side if it states one.
   std::vector<std::pair<HiddenConflict, std::optional<bool>>> other_book_rows_;

@@ -45,12 +45,16 @@ void BookScanner::append_range(const BookRange& range) {
   const std::size_t file = layout_.blocks[range.block_index].file_index;
   begin_files(file + 1);
   BookHistory& earlier = modify_history(range.book.book);
-  const OrderCheck order_check = layout_.files[file].stored_history ? OrderCheck::kNone : order_check_;
+  const bool is_stored = layout_.files[file].stored_history.has_value();
+  const OrderCheck order_check = is_stored ? OrderCheck::kNone : order_check_;
   if (earlier.find_conflict(range.book.history.get_start(), order_check) != BookConflict::kNone &&
       !accepted_blocks_.contains(range.block_index)) {
     result_.end_block = range.block_index;
   } else {
+    const TimeSpan stored_times = earlier.times;
     earlier.append_range(range.book.history);
+    // A stored reversal looks like a trade, and may have the time of the trade that it reverses.
+    if (is_stored && layout_.files.size() == 1 && earlier.reversals) earlier.times = stored_times;
   }
 }
 
@@ -102,7 +106,7 @@ void BookScanner::append_stored_history(std::size_t file_index, const InputHisto
       });
     } else {
       // Its rows follow, and add their times in order. Those of an earlier release have none.
-      if (stored.has_declared_columns) history.times = {};
+      if (stored.has_declared_columns && !history.reversals) history.times = {};
       earlier.append_range(history);
     }
   }

@@ -13,6 +13,7 @@ namespace {
 // A change of an attachment's fields needs another name. Release 0.4.0 has only the first, and ignores the second.
 constexpr const char* kBaseAttachmentName = "book-histories-1";
 constexpr const char* kAddedAttachmentName = "book-amendments-1";
+constexpr const char* kIncompleteAttachmentName = "incomplete-histories-1";  // It has one empty block.
 constexpr std::size_t kBlockBookCount = 1024;
 
 struct BaseEntry : IndexedHistory {
@@ -116,7 +117,13 @@ InputHistory load_input_history(const InputMetadata& metadata) {
 }
 
 bool is_of_release_0_4(const InputMetadata& metadata) {
-  return metadata.attachments.contains(kBaseAttachmentName) && !metadata.attachments.contains(kAddedAttachmentName);
+  const auto& attachments = metadata.attachments;
+  return attachments.contains(kIncompleteAttachmentName) ||
+         (attachments.contains(kBaseAttachmentName) && !attachments.contains(kAddedAttachmentName));
+}
+
+void mark_as_of_release_0_4(InputMetadata& metadata) {
+  metadata.attachments[kIncompleteAttachmentName].append_block({});
 }
 
 std::string describe_release_0_4_input(std::string_view name) {

@@ -55,8 +55,10 @@ void store_input_history(const InputHistory& history, InputMetadata& metadata);
 // For an input without those attachments, it has only what metadata.books states. Throws InputError.
 [[nodiscard]] InputHistory load_input_history(const InputMetadata& metadata);
 
-// Whether release 0.4.0 has converted the input. Its histories lack fee settlements and amendments.
+// Whether release 0.4.0 has converted the input or a part of it. Its histories lack fee settlements and amendments.
 [[nodiscard]] bool is_of_release_0_4(const InputMetadata& metadata);
+// For the result of a conversion that has read such an input.
+void mark_as_of_release_0_4(InputMetadata& metadata);
 // A warning for such an input. `name` is its path.
 [[nodiscard]] std::string describe_release_0_4_input(std::string_view name);
 

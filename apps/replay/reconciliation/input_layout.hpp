@@ -46,6 +46,7 @@ struct InputLayout {
   std::vector<LayoutBlock> blocks{};
   std::vector<std::string> source_files{};
   std::size_t kept_column_count = 0;
+  bool has_skipped_rows = false;  // Some row has the action kSkip, or the schema has filters.
   BookNumbering books{schema.symbol_case};
 
   [[nodiscard]] std::uint64_t get_row_count() const noexcept { return blocks.empty() ? 0 : blocks.back().rows.end; }

@@ -15,6 +15,7 @@
 #include "replay/reconciliation/correction_history.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
+#include "replay/reconciliation/stored_amounts.hpp"
 #include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
@@ -76,6 +77,21 @@ const char* find_different_value(const Row& cancellation, const Row& trade_row, 
     return "fee";
   }
   return stated.payment && !matches_cancelled_payment(*stated.payment, trade) ? "amount" : nullptr;
+}
+
+// Otherwise `opposite` is no trade, or the other side of `target`.
+bool are_two_trades(const Row& target, const Row& opposite) {
+  const bool may_be_one_day =
+      (has_date(target.time) && has_date(opposite.time)) || target.file_index == opposite.file_index;
+  return opposite.action == RowAction::kBook && !(may_be_one_day && may_be_same_time(target.time, opposite.time));
+}
+
+// Only its original time can show that a reversal means a trade of an earlier night instead.
+bool may_reverse_trade(const Row& row, const Row& trade) {
+  const EventTime& time = row.amendment.original_time;
+  return row.action == RowAction::kReverse &&
+         (trade.action == RowAction::kBook || trade.action == RowAction::kCorrect) &&
+         (!has_date(time) || !has_date(trade.time) || may_be_same_time(time, trade.time));
 }
 
 // Gives rows in memory the interface of a sorter.
@@ -171,6 +187,11 @@ class KeyJoin {
     output_.add_edit({row.index, RowEdit::Kind::kReverse});
     ++summary_.counts.reversal_count;
     const std::string& key = row.amendment.referenced_key;
+    // With an original time, the opening books show whether the trade is of an earlier night.
+    if (layout_.has_skipped_rows && !key.empty() && !has_date(row.amendment.original_time) &&
+        policy_ != DuplicatePolicy::kKeep) {
+      summary_.unmatched_reversals.push_back({make_skipped_key(key, row.amendment.scope_hash), row.index, row.source});
+    }
     if (row.event.fee_kind == FeeKind::kDeclared && !row.amendment.has_fee) {
       refuse_row(row, key, nullptr,
                  "the reversal has no fee, and its trade is not in the input; state the fee of that trade, even if it "
@@ -212,6 +233,7 @@ class KeyJoin {
            uses.peek_record()->get_key() == key) {
       KeyUse use = uses.take_record();
       if (use.row.action == RowAction::kBook) spellings.add_row(use.hash, use.row);
+      if (use.row.action == RowAction::kReverse && use.is_reference) spellings.add_reversal(use.hash, use.row);
       const std::size_t side_index = !has_global_keys_ && use.row.event.quantity < 0 ? 1 : 0;
       KeyState& state = states[side_index];
       if (use.is_reference) {
@@ -244,14 +266,10 @@ class KeyJoin {
     }
   }
 
-  // The side of `row` selects only between the two sides of one trade. If the key has been used for two trades, `row`
-  // may be the negated cancellation of `opposite`.
+  // The side of `row` selects only between the two sides of one trade. If the key names two trades, one of which may be
+  // of an earlier night, `row` may be the negated cancellation of `opposite`.
   void check_opposite_side(const Row& row, const std::optional<Row>& target, const std::optional<Row>& opposite) {
-    if (!target || !opposite || opposite->action != RowAction::kBook) return;
-    const bool has_times = target->time.has_value() && opposite->time.has_value();
-    const bool may_be_one_day =
-        (has_date(target->time) && has_date(opposite->time)) || target->file_index == opposite->file_index;
-    if (may_be_one_day && (!has_times || may_be_same_time(target->time, opposite->time))) return;
+    if (!opposite || !(target ? are_two_trades(*target, *opposite) : may_reverse_trade(row, *opposite))) return;
     refuse_row(row, row.amendment.referenced_key, &*opposite,
                "the {row} refers to the key {key}, which another trade has on the opposite side ({earlier}); declare "
                "the key, with the date as a part of it if keys restart each day, and \"opposite_cancellations\" if "
@@ -436,6 +454,14 @@ class KeyJoin {
     const bool is_new = state.is_cancelled() &&
                         (keeps || row.file_index == state.latest.file_index || !has_equal_values(row, state.trade));
     if (is_new && reinstates_) {
+      if (!keeps && row.file_index != state.trade.file_index && has_date(row.time) && has_date(state.trade.time) &&
+          compare_times(row.time, state.trade.time) == TimeRelation::kLater &&
+          get_local_day(row.time) > get_local_day(state.trade.time)) {
+        refuse_row(row, row.key, &state.trade,
+                   "the row may restore the cancelled trade {key} of an earlier day ({earlier}), but a replay of its "
+                   "own night would book a new trade; give it the time of that trade or a key of its own, or pass "
+                   "--duplicates keep to restore the trade");
+      }
       remove_row(row);
       row.action = RowAction::kCorrect;
       row.amendment.referenced_key = row.key;
@@ -450,7 +476,23 @@ class KeyJoin {
     }
   }
 
+  // The stored limits of a position assume the trades that their file had.
+  void check_stored_amounts(const TradeState& state) {
+    const auto& [trade, latest] = std::tie(state.trade, state.latest);
+    if (latest.index == trade.index || !layout_.files[trade.file_index].stored_history) return;
+    const bool is_corrected = latest.action == RowAction::kCorrect;
+    if (is_corrected && latest.event.book == trade.event.book && latest.event.quantity == trade.event.quantity) return;
+    if (!stored_amounts_.may_depend_on(trade, trade.event.book) &&
+        !(is_corrected && stored_amounts_.may_depend_on(trade, latest.event.book)))
+      return;
+    refuse_row(latest, trade.key, &trade,
+               "the {row} changes the trade {key} ({earlier}), on whose position a stated amount in the converted file "
+               "{0} may depend; convert the CSV files in one command",
+               fmt::string_view(layout_.files[trade.file_index].path));
+  }
+
   void finish_trade(TradeState&& state) {
+    check_stored_amounts(state);
     if (state.latest.action == RowAction::kCorrect) {
       Row& latest = state.latest;
       output_.add_edit({state.trade.index,
@@ -496,6 +538,23 @@ class KeyJoin {
                  "applies, even if it is 0");
       return false;
     }
+    if (layout_.schema.merges_by_time && row.action == RowAction::kCorrect && row.file_index != latest.file_index &&
+        !may_be_same_time(row.time, trade.time) && latest.index != trade.index &&
+        !may_be_same_time(row.time, latest.time) && compare_times(row.time, latest.time) == TimeRelation::kEarlier) {
+      refuse_row(row, key, &latest,
+                 "the {row} of the trade {key} is older than an amendment in an earlier file ({earlier}); keys are "
+                 "matched before --merge-by time, so give the files in the order of their amendments");
+      return false;
+    }
+    // A replay of that file alone would refund the stated fee.
+    if (row.action == RowAction::kReverse && row.file_index != trade.file_index && row.amendment.has_fee &&
+        latest.event.fee_kind == FeeKind::kDeclared && row.event.declared_fee != latest.event.declared_fee &&
+        row.event.declared_fee != trade.event.declared_fee) {
+      refuse_row(row, key, &latest,
+                 "the reversal has another fee than the trade with the key {key} in an earlier file ({earlier}); state "
+                 "that fee, or give the row the action \"cancel\"");
+      return false;
+    }
     const char* value_name = nullptr;
     if (has_date(row.amendment.original_time) && has_date(trade.time) &&
         !may_be_same_time(row.amendment.original_time, trade.time) &&
@@ -520,6 +579,7 @@ class KeyJoin {
   bool reinstates_;
   bool has_global_keys_;
   std::size_t first_opaque_file_;  // Or the file count.
+  StoredAmounts stored_amounts_{layout_};
   JoinSummary summary_;
   // The rows of the current key's trades, while no other key can add to them and they are few.
   bool keeps_trade_rows_ = false;
@@ -537,6 +597,8 @@ void JoinSummary::add_summary(const JoinSummary& other) {
   error.add_error(other.error);
   omitted_corrections.insert(omitted_corrections.end(), other.omitted_corrections.begin(),
                              other.omitted_corrections.end());
+  unmatched_reversals.insert(unmatched_reversals.end(), other.unmatched_reversals.begin(),
+                             other.unmatched_reversals.end());
   scoped_conflicts.insert(scoped_conflicts.end(), other.scoped_conflicts.begin(), other.scoped_conflicts.end());
 }
 

@@ -94,8 +94,8 @@ struct JoinCounts {
   }
 };
 
-// A correction into an omitted book, whose trade is not among the rows that the filters select.
-struct OmittedCorrection {
+// An amendment whose trade is not among the rows that the filters select.
+struct UnmatchedAmendment {
   std::string referenced_key;
   std::uint64_t row_index = 0;
   SourceRow source;
@@ -110,13 +110,14 @@ struct JoinSummary {
   bool has_unresolved_link = false;  // The links need another round.
   bool has_unsent_row = false;       // A link is of the kind kTradeOfUnsentRow.
   EarliestError error;
-  std::vector<OmittedCorrection> omitted_corrections;
-  std::vector<HiddenConflict> scoped_conflicts;  // Each has a scope_hash.
+  std::vector<UnmatchedAmendment> omitted_corrections;  // Into an omitted book.
+  std::vector<UnmatchedAmendment> unmatched_reversals;  // They are booked. Each key is of make_skipped_key.
+  std::vector<HiddenConflict> scoped_conflicts;         // Each has a scope_hash.
 
   void add_summary(const JoinSummary& other);
   static auto get_fields(auto& self) {
     return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.has_unsent_row, self.error,
-                    self.omitted_corrections, self.scoped_conflicts);
+                    self.omitted_corrections, self.unmatched_reversals, self.scoped_conflicts);
   }
 };
 

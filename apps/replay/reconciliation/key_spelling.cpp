@@ -97,10 +97,17 @@ void SpellingCheck::add_row(std::uint64_t key_hash, const Row& row) {
   waiting_rows_.clear();
 }
 
+void SpellingCheck::add_reversal(std::uint64_t key_hash, const Row& reversal) {
+  if (!is_needed_) return;
+  Row row = reversal;
+  row.key = row.amendment.referenced_key;
+  add_row(key_hash, row);
+}
+
 std::uint64_t SpellingCheck::hash_row(const Row& row, KeyPartSet parts, KeyPartSet other_parts) const {
-  std::uint64_t hash = hash_object(
-      std::array{fold_key(row.key, part_count_), std::min(parts, other_parts), std::max(parts, other_parts)},
-      hash_event(row.event, std::uint64_t{row.event.book} << 8U));
+  std::uint64_t hash = hash_object(std::array{fold_key(row.key, part_count_), std::min(parts, other_parts),
+                                              std::max(parts, other_parts), static_cast<std::uint64_t>(row.action)},
+                                   hash_event(row.event, std::uint64_t{row.event.book} << 8U));
   std::string_view key = row.key;
   for (KeyPartSet common_parts = parts & other_parts; common_parts != 0; common_parts >>= 1U) {
     const std::string_view part = take_key_part(key);

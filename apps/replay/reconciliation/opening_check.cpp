@@ -185,11 +185,13 @@ class OpeningChecker {
     if (conflict != BookConflict::kReversal) throw InputError(message);
     const SourceRow& source = history.reversals.value().source;
     if (earlier.last_trade_hash == kUnknownTradeHash) {
-      refuse_row(source, message +
-                             ". Release 0.4.0 has not recorded fee settlements, so any event that it has closed may be "
-                             "one. If none has followed that trade, add the column last_trade, with the value unknown, "
-                             "to the closing file of that release, or empty last_position_time in a file that has that "
-                             "column, and continue from that file");
+      refuse_row(
+          source,
+          message +
+              ". Release 0.4.0 has not recorded fee settlements, so its last event in each book counts as one. If no "
+              "book at all has had a fee settlement, add the column last_trade, with the value unknown, to the closing "
+              "file of that release. In a file that has that column, set last_position_time to the time of the book's "
+              "last split, dividend, financing event, close-out or fee settlement, whichever is latest");
     }
     if (earlier.last_position_event_time == kUnknownHistoryMark) {
       refuse_row(source, fmt::format("the reversal of a trade in {} may follow a split, dividend, financing event, "

@@ -25,6 +25,7 @@ class PositionConstraints {
   void append_trades(Int128 total_quantity) noexcept { offset_ += total_quantity; }
   void append_range(const PositionConstraints& later);
 
+  [[nodiscard]] bool has_constraints() const noexcept { return !constraints_.empty(); }
   // Returns the earliest row whose amount does not fit `initial_position`, or nullptr.
   [[nodiscard]] const SourceRow* find_violation(Int128 initial_position) const noexcept;
   void shift_source_files(std::uint32_t offset) noexcept;

@@ -26,6 +26,11 @@ BookRow make_written_row(const AffineState& state, const char* currency = "") {
   return {"A", state, currency, {}, kUnknownHistoryMark};
 }
 
+TEST(BooksFileTest, APositionIsNoAmountAndNoPercentage) {
+  EXPECT_THAT([] { parse_books("symbol,position\nA,\"$18,725.00\"\n"); }, throws_input_error("not a number of units"));
+  EXPECT_THAT([] { parse_books("symbol,Position (%)\nA,12.5\n"); }, throws_input_error("position"));
+}
+
 TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
   constexpr Int128 kMaxValue = std::numeric_limits<Int128>::max();
   for (const std::string account : {"", "=7\x1F"}) {

@@ -270,7 +270,8 @@ TEST(SuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
   const std::string row = "A,100,-5050,0,,2031-03-13T17:00,,0x1234567887654321,1";
   const std::string opening = fmt::format("{}\n{}\n", header, row);
   const std::string reversal = "1,R,@15 10:00,@13 10:00,A,buy,100,50";
-  expect_refused_rows(opening, {reversal}, "fee settlement.*add the column last_trade");
+  expect_refused_rows(opening, {reversal},
+                      "If no book at all has had a fee settlement, add the column last_trade.*last split");
   const std::string next_closing = replay_rows(opening, {"2,N,@14 10:00,,A,buy,1,50"});
   expect_refused_rows(next_closing, {reversal}, "fee settlement until 2031-03-13T17:00");
   EXPECT_EQ(get_first_position(replay_rows(next_closing, {"2,R,@15 10:00,@14 10:00,A,buy,1,50"})), 100);
@@ -278,7 +279,8 @@ TEST(SuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
 }
 
 // Without the attachment that release 0.4.0 lacks.
-std::string replay_legacy_conversion(const std::string& opening, const std::vector<std::string>& rows) {
+std::string replay_legacy_conversion(const std::string& opening, const std::vector<std::string>& rows,
+                                     bool converts_again = false) {
   const InputDirectory directory;
   const std::string path = directory.get_path("events");
   write_trade_file(
@@ -293,7 +295,8 @@ std::string replay_legacy_conversion(const std::string& opening, const std::vect
         return metadata;
       },
       path);
-  return replay_stored_night(opening, path, kSchema);
+  return replay_stored_night(
+      opening, converts_again ? directory.write_file("again", store_input({{path}, kSchema})) : path, kSchema);
 }
 
 TEST(SuccessiveNights, AReversalDoesNotCrossASettlementThatAnEarlierReleaseHasConverted) {
@@ -315,8 +318,24 @@ TEST(SuccessiveNights, AReversalDoesNotCrossASettlementThatAnEarlierReleaseHasCo
 TEST(SuccessiveNights, AReversalThatAnEarlierReleaseHasConvertedIsNotRepeated) {
   const std::string reversal = "1,R,@13 10:00,@13 10:00,A,buy,10,50";
   const std::string opening = replay_rows("", {"1,N,@13 10:00,,A,buy,10,50", "2,N,@13 11:00,,A,buy,7,50"});
-  expect_refused_rows(replay_legacy_conversion(opening, {"3,N,@14 10:00,,A,buy,100,50", reversal}), {reversal},
-                      "already ends with");
+  for (const bool converts_again : {false, true}) {
+    expect_refused_rows(replay_legacy_conversion(opening, {"3,N,@14 10:00,,A,buy,100,50", reversal}, converts_again),
+                        {reversal}, "already ends with");
+  }
+}
+
+TEST(SuccessiveNights, AFurtherConversionKeepsTheTimesOfABookWithAReversal) {
+  const std::string opening = replay_rows("", {"1,N,@13 10:00,,A,buy,10,50", "2,N,@13 11:00,,A,buy,7,50"});
+  const std::string text = make_file({"1,R,@13 10:00,@13 10:00,A,buy,10,50", "3,N,@14 10:00,,A,buy,100,50"});
+  EXPECT_EQ(replay_night(opening, {store_files({text}, kSchema)}, kSchema), replay_night(opening, {text}, kSchema));
+}
+
+TEST(SuccessiveNights, ASplitThatAnEarlierReleaseHasClosedBeforeALateBatchKeepsItsTime) {
+  const std::string opening =
+      "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"
+      "A,100,-5050,0,,2031-03-13T10:00,2031-03-13T15:00,0x1234567887654321,1\n";
+  expect_refused_rows(replay_rows(opening, {"2,N,@14 10:00,,A,buy,1,50"}), {"1,R,@15 10:00,@13 12:00,A,buy,10,50"},
+                      "until 2031-03-13T15:00");
 }
 
 TEST(SuccessiveNights, ATradeIsNotReversedAgainByTheKeyOfItsCorrection) {

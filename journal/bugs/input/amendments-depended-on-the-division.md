@@ -1,0 +1,31 @@
+# An amendment's effect depended on a filter, or on the division into files and nights
+
+A model tester compared chains of nights, filtered replays and converted files with one replay of all rows. Each case below gave other books with status 0. The common mistake: the join decided from the rows that
+it saw, and took a missing row for one that does not exist. Each is now refused, with a remedy. The tests are in `ambiguous_amendments_test.cpp`.
+
+| How it showed | Cause | Refusal |
+|---|---|---|
+| A negated reversal with an undeclared key doubled tonight's trade | The opposite side was checked only if the row's own side had a trade | Also without one, unless `original-time` differs |
+| The reversal of a filtered or skipped trade was booked as one of an earlier night | Only corrections were compared with the omitted keys | The second parse also looks for the keys of booked reversals without an `original-time` |
+| One reversal in two files, as `0001102` and `1102`, was booked twice | The spelling check got only trades | It gets reversals too |
+| With `--merge-by time`, an older correction in a later file won | Keys are matched in the files' order | A correction that is older than an amendment in an earlier file |
+| A reversal with the fee 0 refunded the fee in one replay, and nothing in a chain | A cancellation may state 0, but a booked reversal refunds what it states | Another fee than that of a trade in an earlier file |
+| A reinstatement on the next day restored the trade before a split in one replay, and followed the split in a chain | A closing file has no cancelled keys | A reinstatement in another file and on a later day |
+| A filter omitted a trade and its cancellation, so its reinstatement in another account became a new trade | Hidden cancellations were compared only with earlier kept trades | Also with a later one |
+| A later file corrected a converted trade, and the dividend after it kept its stated amount | The stored limits of the position assume the stored trades | An amendment of a trade that precedes such an amount |
+
+An opening position of `$18,725.00`, or under `Position (%)`, was read as units. Both are refused, as in a trade file (`BooksFileTest.APositionIsNoAmountAndNoPercentage`).
+
+## Cost
+A night with a filter or skipped rows is parsed twice if it has a keyed reversal of an earlier night without an `original-time`. The first parse no longer collects the omitted keys.
+A feed that writes the fee 0 in reversals is refused when the trade is in another file; its reversals of earlier nights were wrong before.
+
+## Options for a reinstatement
+Booking a row of a later day as a new trade would make one replay equal the chain without a refusal. It would also change the books of an input that 0.4.0 accepted, with no message, so I chose the refusal.
+Refusing each reinstatement in another file would refuse ordinary nights of hourly files.
+
+## What remains
+- Two replays of one day, with a split between a trade and its reinstatement in the second, still differ from one replay (`KnownIssueChainOfOneDay.*`). An exact refusal needs the position events
+  between the two rows, and the summary of a block sees only rows that become events.
+- With `--merge-by time`, a reversal that has its trade's time gives a chain other hashes than one replay, with equal amounts (`KnownIssueMergedChain.*`).
+- A reversal cannot state a rebate, because a negative fee may be a negated one. The message now names a remedy that works.
