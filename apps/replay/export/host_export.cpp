@@ -77,7 +77,7 @@ const SavedOutput* HostOutput::try_open() {
       const std::string name = "the output directory";
       const WatchedOperation operation("open", name);
       output_ = options_.open_output();
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       error_ = error.what();
     }
   });

@@ -49,7 +49,7 @@ struct HostState {
   [[nodiscard]] bool is_leaving() const { return termination || condition.is_draining; }
   [[nodiscard]] bool needs_coordinator() const {
     return is_waiting || termination || is_finished || declared_outcome || condition.needs_coordinator() ||
-           condition.has_failed_disk || !output_reports.empty();
+           !output_reports.empty();
   }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination,

@@ -25,6 +25,14 @@ class ExportHostFault : public HostDirectories {
     write_file(kHosts, "trades.csv", make_trades(0, kRowCount));
   }
 
+  void start_records_job() {
+    ++job_count_;
+    for (const int host : kHosts) {
+      start_command(host, fmt::format("run -n 3{} -- {} records output --export export --export-format csv",
+                                      make_job_options(kHosts.size(), host), make_rankscan_command("").front()));
+    }
+  }
+
   // Returns the hosts that have exited with 0.
   std::vector<int> wait_for_hosts() {
     std::vector<int> hosts;
@@ -110,13 +118,17 @@ TEST_F(ExportHostFault, TheLauncherWritesAClosingFileThatTheRanksCouldNot) {
 TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
   ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
   set_fault({0}, {std::to_string(EIO), "mkdir", "export", "records"});
-  ++job_count_;
-  for (const int host : kHosts) {
-    start_command(host, fmt::format("run -n 3{} -- {} records output --export export --export-format csv",
-                                    make_job_options(kHosts.size(), host), make_rankscan_command("").front()));
-  }
+  start_records_job();
   EXPECT_THAT(wait_for_hosts(), testing::IsSupersetOf({1, 2}));
   expect_whole_export({1, 2});
+}
+
+TEST_F(ExportHostFault, AHostWithoutOutputUnderTheRecordsCommand) {
+  ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
+  remove_all(get_path(0, "output"));
+  start_records_job();
+  for (const int host : kHosts) EXPECT_EQ(wait_for_host(host).exit_status, 0) << host;
+  expect_whole_export(kHosts);
 }
 
 // Only the spare verifies, so its launcher converts the trade file after the job's end.
