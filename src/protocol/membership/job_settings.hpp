@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/field_codec.hpp"
+#include "base/job_scale.hpp"
 #include "context/relocation.hpp"
 #include "protocol/epoch_config.hpp"
 
@@ -16,15 +17,12 @@ inline constexpr Nanoseconds kDefaultTakeoverAfterNs = 2'000'000'000;
 
 // The least silence that a job of `host_count` hosts takes for a loss, unless the user has set a duration.
 //
-// Healthy machines of a shared cluster are silent for up to 0.2 s, and a job must tolerate a pause of 0.2 s more. All
-// hosts may send to one host at once, so in a large job that host's backlog grows with `host_count`. Such a load begins
-// at once, and no earlier delay predicts it.
+// Healthy machines of a shared cluster are silent for up to 0.2 s, and a job must tolerate a pause of 0.2 s more. The
+// load of a large job begins at once, and no earlier delay predicts it.
 constexpr Nanoseconds compute_min_suspicion_timeout(std::size_t host_count) {
   constexpr Nanoseconds kSmallJobTimeoutNs = 440'000'000;
-  constexpr Nanoseconds kSmallJobHostCount = 64;
   constexpr Nanoseconds kMaxTimeoutNs = 8'000'000'000;
-  return std::clamp(kSmallJobTimeoutNs * static_cast<Nanoseconds>(host_count) / kSmallJobHostCount, kSmallJobTimeoutNs,
-                    kMaxTimeoutNs);
+  return std::min(kSmallJobTimeoutNs + compute_extra_delay(host_count), kMaxTimeoutNs);
 }
 
 struct JobSettings {

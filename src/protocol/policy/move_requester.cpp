@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/index_ranges.hpp"
+#include "base/job_scale.hpp"
 #include "protocol/policy/move_rules.hpp"
 
 namespace rankscan::protocol {
@@ -140,6 +141,7 @@ std::vector<SlowHostReport> MoveRequester::list_slow_hosts(Nanoseconds now, cons
   for (const SlowHost& host : performance.slow_hosts) {
     if (!is_eviction_enabled_ || !host.is_recurring || host.age_ns > kMaxFindingAgeNs) continue;
     if (!history_ && !phase_.is_in_stage && host.cause != SlowCause::kDisk) continue;
+    if (host.duration_ns < compute_extra_delay(host_count_)) continue;
     reports.push_back(make_report(now, host));
   }
   return reports;

@@ -108,12 +108,14 @@ bool is_host_lost(const Membership& current, const PollResult& poll_result, int 
   return is_suspected;
 }
 
-// A silence that raises no suspicion in an epoch moves no ranks in a recovery either.
-Nanoseconds choose_takeover_delay(const Membership& current, const PollResult& poll_result) {
+// A silence that raises no suspicion in an epoch moves no ranks in a recovery either. After it, the host responds only
+// to the next poll, and that response passes through other hosts.
+Nanoseconds choose_takeover_delay(const FormationOptions& options, const Membership& current,
+                                  const PollResult& poll_result) {
   const Relocation relocation = poll_result.get_relocation();
   const Nanoseconds delay_ns = current.settings.get_takeover_delay(relocation);
   if (!current.settings.has_automatic_takeover(relocation)) return delay_ns;
-  return std::max(delay_ns, compute_min_suspicion_timeout(current.hosts.size()));
+  return std::max(delay_ns, compute_min_suspicion_timeout(current.hosts.size()) + options.get_max_poll_interval());
 }
 
 // Maps the time from which a silent host may lose its ranks to its identifier.
@@ -153,7 +155,7 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const PollResult&
     }
   } else if (has_quorum && !poll_result.is_terminated && !decision.placement && is_any_host_waiting(poll_result)) {
     if (!poll_result.silent_hosts.empty()) {
-      decision.placement = build_takeover(poll_result, choose_takeover_delay(membership_, poll_result));
+      decision.placement = build_takeover(poll_result, choose_takeover_delay(options_, membership_, poll_result));
     } else if (!is_epoch_deferred) {
       probe_time_ = probe_time;
       is_epoch_deferred = decide_quarantine(poll_result, decision) || decide_links(poll_result, decision);

@@ -14,8 +14,8 @@ constexpr double kUtilizationResolutionPercent = 5;
 // A round trip may take this much longer than those of the peers only because an agent waited for its core.
 constexpr double kRoundTripToleranceUs = 15'000;
 constexpr double kRoundTripResolutionUs = 4000;
-// Peers that are occupied anyway hide a long round trip.
-constexpr double kLeastNetworkSlowdown = 1.5;
+// Peers that are occupied anyway hide a long round trip, or a late agent.
+constexpr double kLeastSlowdown = 1.5;
 
 constexpr int kScoreDecayFactor = 3;
 constexpr int kSuspicionDivisor = 4;  // Of the confirmation time.
@@ -48,15 +48,30 @@ double get_running_percent(const HostMeasurement& host) {
   return std::max<double>(100 - host.load.pause_percent, get_work(host).cpu_percent);
 }
 
+double get_cpu_percent(const HostMeasurement& host) {
+  return std::max<double>(get_work(host).cpu_percent, kUtilizationResolutionPercent);
+}
+
 // A stage uses all of the network or the cores, and the queue is at whichever host is slightly slower or gets more
 // bytes. So its round trips are long by the job's own load. The job gains only what other hosts would deliver in excess
 // of this one, and only while the cores have time for that.
-double limit_stage_slowdown(const StageWork& work, std::span<const HostMeasurement> peers) {
+double limit_stage_slowdown(const HostMeasurement& host, std::span<const HostMeasurement> peers) {
   const double peer_rate = find_median(peers, [](const HostMeasurement& peer) { return get_work(peer).active_rate; });
-  const double peer_percent =
-      find_median(peers, [](const HostMeasurement& peer) { return get_work(peer).cpu_percent; });
-  return std::min(peer_rate / std::max<double>(work.throughput, 1),
-                  100 / std::max<double>({peer_percent, 1.0 * work.cpu_percent, kUtilizationResolutionPercent}));
+  return std::min(peer_rate / std::max<double>(get_work(host).throughput, 1),
+                  100 / std::max(find_median(peers, get_cpu_percent), get_cpu_percent(host)));
+}
+
+// This needs no recent answers, unlike the peers' utilization, which falls only after this host has become slow. In a
+// stage, the kernel or a tunnel can delay the agent with the job's own traffic. So the pauses then cost only what the
+// peers compute, or could deliver, in excess of this host.
+Slowness compare_pauses(const HostMeasurement& host, std::span<const HostMeasurement> peers) {
+  const double ratio =
+      find_median(peers, get_running_percent) / std::max(get_running_percent(host), kUtilizationResolutionPercent);
+  if (!host.stage_work) return {SlowCause::kCompute, ratio, ratio, true};
+  const double slowdown =
+      std::max(find_median(peers, get_cpu_percent) / get_cpu_percent(host), limit_stage_slowdown(host, peers));
+  if (slowdown < kLeastSlowdown) return {};
+  return {SlowCause::kCompute, ratio, std::min(ratio, slowdown), true};
 }
 
 }  // namespace
@@ -65,12 +80,7 @@ bool is_saturated(const HostLoad& load) { return load.busy_percent >= kLeastUtil
 
 Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMeasurement> peers) {
   if (peers.empty()) return {};
-  if (host.load.pause_percent >= kLeastUtilizationPercent) {
-    // This needs no recent answers, unlike the peers' utilization, which falls only after this host has become slow.
-    const double ratio =
-        find_median(peers, get_running_percent) / std::max(get_running_percent(host), kUtilizationResolutionPercent);
-    return {SlowCause::kCompute, ratio, ratio, true};
-  }
+  if (host.load.pause_percent >= kLeastUtilizationPercent) return compare_pauses(host, peers);
   const double peer_utilization = std::max(find_median(peers, get_utilization), kUtilizationResolutionPercent);
   Slowness slowness;
   if (is_saturated(host.load)) {
@@ -80,11 +90,10 @@ Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMea
   const double peer_round_trip_us = find_median(peers, [](const HostMeasurement& peer) { return peer.round_trip_us; });
   if (host.round_trip_us < peer_round_trip_us + kRoundTripToleranceUs) return slowness;
   double ratio = host.round_trip_us / std::max(peer_round_trip_us, kRoundTripResolutionUs);
-  if (host.stage_work) ratio = std::min(ratio, limit_stage_slowdown(*host.stage_work, peers));
+  if (host.stage_work) ratio = std::min(ratio, limit_stage_slowdown(host, peers));
   const double slowdown = std::min(ratio, 100 / peer_utilization);
   // The agent of an overloaded host answers late too.
-  if (slowdown >= kLeastNetworkSlowdown * std::max(slowness.slowdown, 1.0))
-    return {SlowCause::kNetwork, ratio, slowdown};
+  if (slowdown >= kLeastSlowdown * std::max(slowness.slowdown, 1.0)) return {SlowCause::kNetwork, ratio, slowdown};
   return slowness;
 }
 

@@ -1,6 +1,5 @@
 // Evictions of slow hosts and the return of ranks, in whole simulated jobs. All times are simulated.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "timed_job.hpp"
 
@@ -119,9 +118,18 @@ TEST(SlowHost, AStageEvictsAHostThatDeliversLittle) {
 }
 
 // A tunnel that carries the stage's traffic delays the agent, but its CPU time is not that of the leader's process.
-TEST(KnownIssueSlowHost, ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers) {
-  const bool keeps_ranks = keeps_ranks_in_stage({.is_agent_late = true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_ranks), "keeps_ranks");
+TEST(SlowHost, ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers) {
+  EXPECT_TRUE(keeps_ranks_in_stage({.is_agent_late = true}));
+}
+
+TEST(SlowHost, ALargeJobEvictsAHostOnlyOnceItHasBeenSlowForLongerThanABurst) {
+  TimedJob job(264, 10'000'000);
+  job.begin_stage();
+  job.run_for(kSecondNs);
+  job.get_speed(5) = {.link_mib_s = 10, .cpu_percent = 2, .is_agent_late = true};
+  job.run_for(4 * kSecondNs);
+  EXPECT_EQ(job.count_evictions(), 0);
+  EXPECT_TRUE(job.run_until([&] { return !has_ranks(job, 5); }, 5 * kSecondNs));
 }
 
 TEST(SlowHost, OneLongStepEvictsNobody) {
