@@ -7,6 +7,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/job_scale.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "replay/state_words.hpp"
 
@@ -33,7 +34,9 @@ void BoundaryStates::find_own_boundary(Communicator& communicator) {
   own_partition_.reset();
   const auto host_count = static_cast<std::uint64_t>(communicator.get_host_count());
   const std::uint64_t host_bytes = state_bytes_ * partition_.step_count;
-  if (host_count == 1 || host_bytes > kMaxBytesPerEvent * partition_.event_count / host_count) return;
+  // Without states each task reads from all hosts. In a large job those requests cost more than their bytes.
+  const std::uint64_t reader_count = std::min<std::uint64_t>(host_count, kMaxSmallJobHostCount);
+  if (host_count == 1 || host_bytes > kMaxBytesPerEvent * partition_.event_count / reader_count) return;
   const auto rank = static_cast<std::uint64_t>(communicator.rank());
   const bool has_partitions = get_first_partition(rank) < get_first_partition(rank + 1);
   const auto host = static_cast<std::uint32_t>(communicator.get_host_index() + 1);

@@ -100,3 +100,7 @@ What remains:
 - The closing stage has two stages with a task for each host. In its last five seconds each host also sends 5 MB, for an unknown reason.
 
 `LargeJobSuspicion.*` and `Scaling.ALeaderOfALargeJobConnectsToAllOtherHostsAndKeepsTheConnectionsInUse` test the first two changes.
+
+## The third question for the cluster
+Host 0 was saturated by packets, which only a real tunnel makes expensive. With relays for the requests and rarer rounds, where does the time go on 250 machines? What do the
+keepalives, the probes for late messages and the plans of short calls cost? Does any healthy host still count as slow? Then: do 500 machines beat 64, and do 1,000 hosts finish?

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/duration.hpp"
+#include "base/job_scale.hpp"
 #include "context/lane.hpp"
 #include "context/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -20,7 +21,9 @@
 namespace rankscan::input {
 namespace {
 
-constexpr std::chrono::nanoseconds kMaxInterval = std::chrono::milliseconds(100);
+constexpr std::chrono::nanoseconds kSmallJobInterval = std::chrono::milliseconds(100);
+// A round costs each host more messages in a larger job.
+constexpr std::chrono::nanoseconds kMaxInterval = std::chrono::milliseconds(500);
 constexpr int kIntervalsPerTimeout = 8;
 constexpr std::chrono::milliseconds kFailurePollInterval{20};
 constexpr Nanoseconds kWarningDelayNs = 1'000'000'000;
@@ -49,7 +52,8 @@ HostRounds::HostRounds(Communicator& communicator, std::shared_ptr<const CopyCli
       client_(std::move(client)),
       reporter_(detail::get_loop_state(communicator).reporter),
       options_(std::move(options)),
-      interval_(std::min(communicator.get_timeout() / kIntervalsPerTimeout, kMaxInterval)),
+      interval_(std::min(communicator.get_timeout() / kIntervalsPerTimeout,
+                         scale_duration(kSmallJobInterval, kMaxInterval, communicator.get_host_count()))),
       recover_timeout_ns_(detail::Lane(communicator).describe_host().resources.recover_timeout_ns) {
   begin_attempt();
 }

@@ -1,5 +1,6 @@
 #include "input/keepalive_sender.hpp"
 
+#include "base/job_scale.hpp"
 #include "input/host_thread.hpp"
 #include "system/clock.hpp"
 
@@ -29,7 +30,7 @@ KeepaliveSender::KeepaliveSender(const std::shared_ptr<const HostLayout>& layout
                                  const std::shared_ptr<CopyClient>& client, std::chrono::nanoseconds connect_interval,
                                  std::chrono::nanoseconds period) {
   const std::size_t host_count = layout->leaders.size();
-  if (host_count <= kMaxSmallJobHostCount) return;
+  if (!is_large_job(host_count)) return;
   const auto run_thread = [=](const std::stop_token& stop_token, std::size_t first_offset) {
     enter_host_thread(layout->own_host.resources);
     Clock::time_point time = Clock::now() + connect_interval * static_cast<int>(first_offset);

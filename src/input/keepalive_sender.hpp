@@ -15,10 +15,8 @@ namespace rankscan::input {
 
 class KeepaliveSender {
  public:
-  // Up to this host count it starts no thread, and sends nothing.
-  static constexpr std::size_t kMaxSmallJobHostCount = 64;
-
   // The first requests to two successive hosts are `connect_interval` apart. Each host then gets one in each `period`.
+  // In a small job it starts no thread, and sends nothing.
   KeepaliveSender(const std::shared_ptr<const HostLayout>& layout, const std::shared_ptr<CopyClient>& client,
                   std::chrono::nanoseconds connect_interval = std::chrono::milliseconds(20),
                   std::chrono::nanoseconds period = std::chrono::seconds(20));

@@ -4,13 +4,21 @@
 
 #include <algorithm>
 
+#include "base/job_scale.hpp"
 #include "input/host_thread.hpp"
 #include "transport/request_server.hpp"
 
 namespace rankscan::input {
 namespace {
 
-constexpr std::chrono::milliseconds kBatchInterval{50};
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::milliseconds kSmallJobBatchInterval{50};
+constexpr std::chrono::milliseconds kMaxBatchInterval{400};
+// All relays together send at most one batch in this time.
+constexpr std::chrono::milliseconds kRelayInterval{2};
+// A call is answered with a request to repeat it if its service has not begun by then.
+constexpr std::chrono::milliseconds kServiceTimeout{50};
 // A request for messages is answered without any after this time, so that its connection is not idle.
 constexpr std::chrono::seconds kMaxFetchTime{2};
 constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20U;
@@ -22,19 +30,22 @@ using ServiceReply = std::optional<std::vector<std::byte>>;
 }  // namespace
 
 struct LeaderGroup::Request {
-  enum class Kind : std::uint8_t { kFetch, kGather, kCall };
+  enum class Kind : std::uint8_t { kFetch, kGather, kCall, kBatch };
 
   Kind kind = Kind::kFetch;
   std::uint64_t host_index = 0;
-  std::uint64_t index = 0;     // Of the first message, of the gather, or of the service.
-  std::uint64_t sequence = 0;  // Of a call, from 1.
-  std::vector<std::byte> body{};
+  std::uint64_t index = 0;        // Of the first message, of the gather, or of the service.
+  std::uint64_t sequence = 0;     // Of a call, from 1.
+  std::vector<std::byte> body{};  // A batch has the encoded calls of a relay's hosts.
 
   static auto get_fields(auto& self) {
     return std::tie(self.kind, self.host_index, self.index, self.sequence, self.body);
   }
-  [[nodiscard]] std::size_t get_receiver_index() const {
-    return kind == Kind::kCall ? 0 : (host_index - 1) / (kind == Kind::kFetch ? kFanOut : kFanIn);
+  // A relay's own calls join its batches.
+  [[nodiscard]] std::size_t get_receiver_index(std::size_t host_count) const {
+    if (kind == Kind::kFetch) return (host_index - 1) / kFanOut;
+    if (kind == Kind::kCall && host_index >= host_count - count_relays(host_count)) return host_index;
+    return find_upstream_host(host_index, host_count);
   }
 };
 
@@ -43,7 +54,11 @@ LeaderGroup::LeaderGroup(std::shared_ptr<const HostLayout> layout, std::shared_p
     : layout_(std::move(layout)),
       client_(std::move(client)),
       run_id_(run_id),
-      service_clients_(is_coordinator() ? layout_->leaders.size() : 0) {
+      service_clients_(is_coordinator() ? layout_->leaders.size() : 0),
+      relay_(std::bind_front(&LeaderGroup::send_batch, this), count_relays(layout_->leaders.size()) * kRelayInterval) {
+  for (std::size_t host = 1; host < layout_->leaders.size(); ++host) {
+    if (find_upstream_host(host, layout_->leaders.size()) == layout_->own_index) ++gather_child_count_;
+  }
   const std::size_t first_child = layout_->own_index * kFanOut + 1;
   for (std::size_t child = first_child; child < std::min(first_child + kFanOut, layout_->leaders.size()); ++child) {
     child_indices_[child] = 0;
@@ -64,11 +79,10 @@ void LeaderGroup::sleep_for(std::chrono::nanoseconds duration) {
 }
 
 std::vector<std::byte> LeaderGroup::send_request(const Request& request) {
-  const std::size_t host_index = request.get_receiver_index();
+  const std::size_t host_index = request.get_receiver_index(layout_->leaders.size());
   std::vector<std::byte> reply;
   if (host_index == layout_->own_index) {
-    reply = answer_request(request);
-    if (reply.empty()) throw RunCancellation();
+    while ((reply = answer_request(request)).empty()) throw_if_cancelled();
     return reply;
   }
   std::vector<std::byte> bytes = encode_fields(request);
@@ -168,9 +182,10 @@ std::optional<std::vector<std::byte>> LeaderGroup::try_receive_message() {
   return next_index_ < get_end_index() ? std::optional(take_message()) : std::nullopt;
 }
 
-bool LeaderGroup::has_all_child_values() const {
-  return child_values_.size() == kFanIn ||
-         layout_->own_index * kFanIn + 1 + child_values_.size() >= layout_->leaders.size();
+void LeaderGroup::wait_for_urgent_message(Clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_until(lock, stop_source_.get_token(), deadline,
+                      [this] { return next_index_ < urgent_end_index_ || fetch_error_; });
 }
 
 std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own,
@@ -208,7 +223,7 @@ std::optional<std::vector<std::byte>> LeaderGroup::call_service(std::vector<std:
 std::vector<std::byte> LeaderGroup::handle_request(Bytes bytes) {
   const std::optional<Request> request = decode_fields<Request>(bytes);
   if (!request || request->host_index == 0 || request->host_index >= layout_->leaders.size() ||
-      request->get_receiver_index() != layout_->own_index) {
+      request->get_receiver_index(layout_->leaders.size()) != layout_->own_index) {
     throw transport::RequestRefusal("the request of a stage is invalid");
   }
   return answer_request(*request);
@@ -217,7 +232,30 @@ std::vector<std::byte> LeaderGroup::handle_request(Bytes bytes) {
 std::vector<std::byte> LeaderGroup::answer_request(const Request& request) {
   if (stop_source_.stop_requested()) return {};
   if (request.kind == Request::Kind::kFetch) return answer_fetch(request);
-  return request.kind == Request::Kind::kCall ? answer_call(request) : answer_gather(request);
+  if (request.kind == Request::Kind::kGather) return answer_gather(request);
+  if (request.kind == Request::Kind::kBatch) return answer_batch(request);
+  return is_coordinator() ? answer_call(request, Clock::now() + kServiceTimeout) : forward_call(request);
+}
+
+std::vector<std::byte> LeaderGroup::forward_call(const Request& request) try {
+  return relay_.forward_request(encode_fields(request));
+} catch (const RunCancellation&) {
+  return {};
+}
+
+CallRelay::Messages LeaderGroup::send_batch(const CallRelay::Messages& calls) {
+  return decode_message<CallRelay::Messages>(
+      send_request({Request::Kind::kBatch, layout_->own_index, 0, 0, encode_fields(calls)}));
+}
+
+// Each call has its own sequence number, so a relay keeps no state, and may repeat a batch.
+std::vector<std::byte> LeaderGroup::answer_batch(const Request& request) {
+  const Clock::time_point deadline = Clock::now() + kServiceTimeout;
+  CallRelay::Messages replies;
+  for (const std::vector<std::byte>& call : decode_message<CallRelay::Messages>(request.body)) {
+    replies.push_back(answer_call(decode_message<Request>(call), deadline));
+  }
+  return encode_fields(replies);
 }
 
 std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
@@ -227,7 +265,8 @@ std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
   drop_delivered_messages();
   const std::stop_token stop_token = stop_source_.get_token();
   if (message_added_.wait_for(lock, stop_token, kMaxFetchTime, [&] { return request.index < get_end_index(); })) {
-    message_added_.wait_for(lock, stop_token, kBatchInterval, [&] { return request.index < urgent_end_index_; });
+    const auto interval = scale_duration(kSmallJobBatchInterval, kMaxBatchInterval, layout_->leaders.size());
+    message_added_.wait_for(lock, stop_token, interval, [&] { return request.index < urgent_end_index_; });
   }
   // The child may have repeated this request on another connection, and gone on.
   if (request.index < first_index_) return {};
@@ -248,13 +287,12 @@ std::vector<std::byte> LeaderGroup::answer_gather(const Request& request) {
   return encode_fields(true);
 }
 
-std::vector<std::byte> LeaderGroup::answer_call(const Request& request) {
-  ServiceClient& client = service_clients_[request.host_index];
+std::vector<std::byte> LeaderGroup::answer_call(const Request& request, Clock::time_point deadline) {
+  ServiceClient& client = service_clients_.at(request.host_index);
   const std::scoped_lock client_lock(client.mutex);
   if (request.sequence <= client.sequence) return client.reply;
   std::unique_lock lock(mutex_);
-  if (!changed_.wait_for(lock, stop_source_.get_token(), kBatchInterval,
-                         [&] { return request.index <= service_count_; })) {
+  if (!changed_.wait_until(lock, stop_source_.get_token(), deadline, [&] { return request.index <= service_count_; })) {
     return {};
   }
   const Service service = request.index == service_count_ ? service_ : nullptr;

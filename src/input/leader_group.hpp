@@ -1,7 +1,7 @@
 // The communication among the hosts' leaders during one run, over TCP. The leader of host 0 is the coordinator: it
 // answers requests, and orders the messages that all leaders receive. Those travel down a tree, so that no host sends
-// a message more than kFanOut times, and the values of a gather travel up another. The group detects no failure. The
-// ranks' rounds do that, and then cancel it.
+// a message more than kFanOut times. In a large job, requests and the values of a gather pass through relays. The group
+// detects no failure. The ranks' rounds do that, and then cancel it.
 #pragma once
 
 #include <chrono>
@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/field_codec.hpp"
+#include "input/call_relay.hpp"
 #include "input/copy_client.hpp"
 
 namespace rankscan::input {
@@ -39,12 +40,11 @@ Value decode_message(Bytes bytes) {
 // Error(kUnavailable) if a leader stays unreachable for the recover timeout.
 class LeaderGroup {
  public:
-  // Returns the reply. Calls for different hosts are concurrent, and no request is passed twice.
+  // Returns the reply. Calls for different hosts are concurrent, and no request is passed twice. In a large job it must
+  // not wait, because the other requests of a relay's batch follow on the same thread.
   using Service = std::function<std::vector<std::byte>(std::size_t host_index, Bytes request)>;
 
   static constexpr std::size_t kFanOut = 8;
-  // A value is short and is sent once, while each further level waits for the latest of its hosts.
-  static constexpr std::size_t kFanIn = 64;
 
   // `run_id` is equal on all leaders, and differs from that of any other run.
   LeaderGroup(std::shared_ptr<const HostLayout> layout, std::shared_ptr<CopyClient> client, std::uint64_t run_id);
@@ -86,10 +86,12 @@ class LeaderGroup {
   void begin_service(Service service);
   // Returns nullopt if the coordinator has begun a later service.
   std::optional<std::vector<std::byte>> call_service(std::vector<std::byte> request);
-  // On the coordinator, from any thread. A message that is not urgent waits for others, for some tens of milliseconds.
+  // On the coordinator, from any thread. A message that is not urgent waits for others, at each level of the tree.
   void post_message(std::vector<std::byte> bytes, bool is_urgent);
   std::vector<std::byte> receive_message(const std::function<void()>& on_wait = {});
   std::optional<std::vector<std::byte>> try_receive_message();
+  // Returns at `deadline`, or once an urgent message can be received.
+  void wait_for_urgent_message(std::chrono::steady_clock::time_point deadline);
 
   void sleep_for(std::chrono::nanoseconds duration);
   void throw_if_cancelled() const;
@@ -130,15 +132,19 @@ class LeaderGroup {
   std::vector<std::byte> send_request(const Request& request);
   // Waits until `is_ready` or the fetcher has failed, and calls `on_wait` periodically. Returns the lock of the mutex.
   std::unique_lock<std::mutex> wait_until(const std::function<bool()>& is_ready, const std::function<void()>& on_wait);
-  [[nodiscard]] bool has_all_child_values() const;  // It needs the mutex.
   void fetch_messages();
   std::vector<std::byte> answer_request(const Request& request);
   std::vector<std::byte> answer_fetch(const Request& request);
   std::vector<std::byte> answer_gather(const Request& request);
-  std::vector<std::byte> answer_call(const Request& request);
+  std::vector<std::byte> answer_batch(const Request& request);
+  // It waits for the request's service until `deadline`.
+  std::vector<std::byte> answer_call(const Request& request, std::chrono::steady_clock::time_point deadline);
+  std::vector<std::byte> forward_call(const Request& request);
+  CallRelay::Messages send_batch(const CallRelay::Messages& calls);
 
   // These need the mutex.
   [[nodiscard]] std::uint64_t get_end_index() const noexcept { return first_index_ + messages_.size(); }
+  [[nodiscard]] bool has_all_child_values() const noexcept { return child_values_.size() == gather_child_count_; }
   void append_message(Message message);
   std::vector<std::byte> take_message();
   void drop_delivered_messages();
@@ -149,6 +155,8 @@ class LeaderGroup {
   std::stop_source stop_source_;
   std::uint64_t call_count_ = 0;
   std::deque<ServiceClient> service_clients_;  // By host index, on the coordinator.
+  std::size_t gather_child_count_ = 0;
+  CallRelay relay_;
 
   std::mutex mutex_;  // Guards the rest.
   // An urgent message or a gather's last value has arrived, or a service has begun.

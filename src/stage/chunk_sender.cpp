@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/job_scale.hpp"
 #include "input/host_thread.hpp"
 #include "input/linked_stop_source.hpp"
 #include "loop/exception_status.hpp"
@@ -21,9 +22,11 @@ constexpr Nanoseconds kIdleTimeoutNs = 10'000'000'000;
 // hosts have shorter messages.
 std::size_t choose_thread_count(std::size_t host_count) { return std::clamp<std::size_t>(host_count / 16, 8, 32); }
 
-// It bounds the rate of the messages that are sent before they are full, for any host count.
+// It bounds the rate of the messages that are sent before they are full. A large job has more of them than of full
+// ones.
 std::chrono::nanoseconds choose_max_queue_time(std::size_t host_count) {
-  return std::max<std::chrono::nanoseconds>(std::chrono::milliseconds(250), host_count * std::chrono::milliseconds(4));
+  return is_large_job(host_count) ? static_cast<int>(host_count) * std::chrono::milliseconds(32)
+                                  : std::chrono::milliseconds(250);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/job_scale.hpp"
+
 namespace rankscan::stage {
 
 // The requests of host 0 are function calls.
@@ -137,6 +139,11 @@ void TaskCoordinator::assign_tasks(std::size_t host) {
   for (std::condition_variable_any& answered : answered_) answered.notify_one();
 }
 
+void TaskCoordinator::post_first_assignments() {
+  demands_.clear();
+  post_message_({.first_assignments = std::exchange(assignments_, decltype(assignments_)(assignments_.size()))}, true);
+}
+
 TaskReply TaskCoordinator::answer_request(std::size_t host, TaskRequest request, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   if (is_finished_) return {.is_last = true};
@@ -144,8 +151,10 @@ TaskReply TaskCoordinator::answer_request(std::size_t host, TaskRequest request,
   const bool has_idle_core = request.report.demand.idle_count > 0 && request.report.demand.held_count <= 1;
   if (request.offer) record_offer(host, std::move(*request.offer));
   record_report(host, std::move(request.report));
-  if (!dispatcher_ && offer_count_ == busy_counts_.size()) create_dispatcher();
+  const bool is_last_offer = !dispatcher_ && offer_count_ == busy_counts_.size();
+  if (is_last_offer) create_dispatcher();
   if (dispatcher_) assign_tasks(host);
+  if (is_last_offer && is_large_job(busy_counts_.size()) && !is_finished_) post_first_assignments();
   if (repeats_slow_tasks_ && dispatcher_ && has_idle_core && demands_.contains(host)) {
     const std::optional<std::size_t> index =
         assigned_tasks_.find_slow_task(host, Clock::now() - creation_time_, costs_, host_times_, *dispatcher_);

@@ -21,13 +21,15 @@ struct TaskOffer {
   std::vector<std::uint64_t> costs{};          // Empty if all are 1.
   std::vector<std::uint64_t> started_tasks{};  // In an earlier attempt.
 
-  static auto get_fields(auto& self) { return std::tie(self.localities, self.costs, self.started_tasks); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.localities, self.started_tasks), std::tuple(Packed(self.costs)));
+  }
 };
 
 struct TaskRequest {
   std::optional<TaskOffer> offer{};  // In a host's first request.
   PoolReport report{};
-  bool may_wait = false;  // For a task, if the host has none.
+  bool may_wait = false;  // For a task, if the host has none. Never in a large job.
 
   static auto get_fields(auto& self) { return std::tie(self.offer, self.report, self.may_wait); }
 };
@@ -60,8 +62,13 @@ struct TaskMessage {
   // Only in the last message. No task is running then, and any that are still needed are unavailable.
   std::vector<HostTimes> host_times{};
   TaskCounts counts{};
+  // Only in a large job, once all hosts have made their offers: each host's tasks. No host sends a request between its
+  // offer and this message, or the last one.
+  std::vector<std::vector<std::size_t>> first_assignments{};
 
-  static auto get_fields(auto& self) { return std::tie(self.host_index, self.outcomes, self.host_times, self.counts); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.host_index, self.outcomes, self.host_times, self.counts, self.first_assignments);
+  }
 };
 
 // Thread-safe.
@@ -88,6 +95,7 @@ class TaskCoordinator {
   void drop_task(std::size_t task_index);
   void set_busy_count(std::size_t host, std::uint64_t count);
   void assign_tasks(std::size_t host);
+  void post_first_assignments();
   void give_tasks(std::size_t host, std::vector<std::size_t> task_indices);
 
   bool repeats_slow_tasks_;

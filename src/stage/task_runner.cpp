@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/job_scale.hpp"
 #include "stage/stage.hpp"
 #include "system/host_error.hpp"
 #include "system/io_deadline.hpp"
@@ -139,7 +140,7 @@ void TaskRunner::apply_reply(const LeaderContext& context, const TaskReply& repl
   if (reply.counts) report_progress(context, *reply.counts, false);
 }
 
-bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
+TaskRunner::MessageKind TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
   auto message = input::decode_message<TaskMessage>(bytes);
   const input::HostLayout& layout = *context.layout;
   const input::HostLeader& leader = layout.leaders.at(message.host_index);
@@ -158,7 +159,13 @@ bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
             index, tasks_[index].name, leader.host_id));
   }
   if (message.host_index == layout.own_index) pool_.value().acknowledge_outcomes(message.outcomes.size());
-  if (message.host_times.empty()) return false;
+  if (!message.first_assignments.empty()) {
+    has_first_tasks_ = !message.first_assignments.at(layout.own_index).empty();
+    pool_.value().add_tasks(message.first_assignments[layout.own_index]);
+    context.rounds.get_activity().has_run_task = true;
+    return MessageKind::kFirstAssignments;
+  }
+  if (message.host_times.empty()) return MessageKind::kOutcomes;
   report_progress(context, message.counts, true);
   host_statistics_.clear();
   for (const HostTimes& times : message.host_times) {
@@ -166,7 +173,13 @@ bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
                                 times.thread_count, std::chrono::nanoseconds(times.busy_ns),
                                 service_time_ - creation_time_ + std::chrono::nanoseconds(times.finish_ns)});
   }
-  return true;
+  return MessageKind::kLast;
+}
+
+bool TaskRunner::wait_for_first_assignments(const LeaderContext& context, const std::function<void()>& on_wait) {
+  MessageKind kind = MessageKind::kOutcomes;
+  while (kind == MessageKind::kOutcomes) kind = apply_message(context, context.group.receive_message(on_wait));
+  return kind == MessageKind::kLast;
 }
 
 void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportCallback& on_report) {
@@ -179,16 +192,22 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
   const std::chrono::nanoseconds request_interval =
       get_request_interval(context.layout->own_index, context.layout->leaders.size());
   std::chrono::nanoseconds call_time = kInitialCallTime;
+  // A relay's batch cannot wait for one host, so an idle host waits here and not in its request.
+  const bool has_relays = is_large_job(context.layout->leaders.size());
   bool has_last_message = false;
   bool is_idle = false;
-  while (true) {
+  const auto poll_host = [&] {
     if (const std::optional<std::string> error = pool.get_host_error()) context.rounds.request_eviction(*error);
     if (on_report) on_report(is_idle);
+  };
+  while (true) {
+    poll_host();
     // A host that has just become idle gets its reply at once, so that `on_report` need not wait.
-    const bool may_wait = is_idle || offer.has_value() || !on_report;
+    const bool may_wait = !has_relays && (is_idle || offer.has_value() || !on_report);
     const TaskRequest request{std::exchange(offer, std::nullopt), pool.make_report(call_time), may_wait};
     const Clock::time_point start_time = Clock::now();
-    if (request.offer || request.report.has_news() || start_time >= next_request_time_) {
+    const bool has_news = request.report.has_news() && !(has_relays && is_idle);
+    if (request.offer || has_news || start_time >= next_request_time_) {
       next_request_time_ = start_time + request_interval;
       const std::optional<std::vector<std::byte>> bytes = context.group.call_service(encode_fields(request));
       const TaskReply reply = bytes ? input::decode_message<TaskReply>(*bytes) : TaskReply{.is_last = true};
@@ -197,16 +216,26 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
       is_idle = request.report.busy_count == 0 && reply.task_indices.empty();
       apply_reply(context, reply);
       if (reply.counts && coordinator) report_unavailable_tasks(context, *coordinator);
+      if (has_relays && request.offer) {
+        has_last_message = wait_for_first_assignments(context, poll_host);
+        is_idle = is_idle && !has_first_tasks_;
+      }
     }
     while (!has_last_message) {
       const std::optional<std::vector<std::byte>> message = context.group.try_receive_message();
       if (!message) break;
-      has_last_message = apply_message(context, *message);
+      has_last_message = apply_message(context, *message) == MessageKind::kLast;
     }
     if (has_last_message) break;
-    if (next_request_time_ != Clock::time_point()) pool.wait_for_report(context.group.get_stop_token());
+    if (has_relays && is_idle) {
+      poll_host();
+      context.group.wait_for_urgent_message(next_request_time_);
+    } else if (next_request_time_ != Clock::time_point()) {
+      pool.wait_for_report(context.group.get_stop_token());
+    }
   }
-  while (!has_last_message) has_last_message = apply_message(context, context.group.receive_message());
+  while (!has_last_message)
+    has_last_message = apply_message(context, context.group.receive_message()) == MessageKind::kLast;
   if (coordinator) report_unavailable_tasks(context, *coordinator);
 }
 
@@ -238,7 +267,7 @@ void TaskRunner::wait_for_commits(const LeaderContext& context, bool are_errors_
       commit_.get();
       return "";
     } catch (const std::exception& error) {
-      const std::string message = fmt::format("cannot commit the stage \"{}\": {}", options_.stage, error.what());
+      std::string message = fmt::format("cannot commit the stage \"{}\": {}", options_.stage, error.what());
       if (is_host_error(error) && !are_errors_ignored) context.rounds.request_eviction(message);
       return message;
     }

@@ -38,8 +38,10 @@ class TaskRunner {
   void run_available_tasks(const input::LeaderContext& context, const ReportCallback& on_report);
   std::shared_ptr<TaskCoordinator> begin_service(const input::LeaderContext& context) const;
   void apply_reply(const input::LeaderContext& context, const TaskReply& reply);
-  // Returns true for the last message.
-  bool apply_message(const input::LeaderContext& context, Bytes bytes);
+  enum class MessageKind : std::uint8_t { kOutcomes, kFirstAssignments, kLast };
+  MessageKind apply_message(const input::LeaderContext& context, Bytes bytes);
+  // In a large job, after the offer. Returns true if the last message has come instead.
+  bool wait_for_first_assignments(const input::LeaderContext& context, const std::function<void()>& on_wait);
   void report_progress(const input::LeaderContext& context, const TaskCounts& counts, bool is_last);
   void report_unavailable_tasks(const input::LeaderContext& context, const TaskCoordinator& coordinator);
   void wait_for_commits(const input::LeaderContext& context, bool are_errors_ignored);
@@ -56,6 +58,7 @@ class TaskRunner {
   std::vector<HostStatistics> host_statistics_;
   std::optional<Nanoseconds> wait_deadline_;
   std::optional<ScopedLoopSignal> input_signal_;  // On the coordinator, while no host has a task.
+  bool has_first_tasks_ = false;                  // The latest first assignments have any for this host.
   bool follows_data_set_ = false;                 // Valid once localities_ is ready.
   std::future<std::vector<LocalityRun>> localities_;
   std::future<void> commit_;

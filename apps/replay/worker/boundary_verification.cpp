@@ -18,7 +18,7 @@ namespace {
 constexpr std::uint64_t kWordBits = 64;
 // Every rank gets the results of all tasks, and each thread needs several.
 constexpr std::uint64_t kJobTaskCount = 1024;
-constexpr std::uint64_t kMinIntervalCount = 16;
+constexpr std::uint64_t kMinIntervalCount = 4;
 // Of the longest band to a host's mean share. Beyond it, all hosts together read the events faster.
 constexpr std::uint64_t kMaxImbalance = 4;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/job_scale.hpp"
+
 namespace rankscan::loop {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::uint64_t kMaxStepsInFlight = 1024;
 // a step, unless the loop is too short to reuse those pages.
 constexpr std::uint64_t kMaxDistributedStepsInFlight = 4096;
 constexpr std::uint64_t kMinDistributedWindowCount = 8;
+// More hosts have longer round trips, but fewer ranks in a lane. So a lane of a large job counts as this many.
+constexpr std::uint64_t kMinLargeJobShareCount = 32;
 // Of one rank's blocks of the steps in flight.
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
@@ -41,6 +45,8 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
     const std::uint64_t limit = is_power_of_two ? std::bit_floor(step_count) : round_batch_length(step_count);
     return settings.window == kAutoWindow ? limit : std::min(settings.window, limit);
   };
+  // A lane has the address space for this, however few ranks it has.
+  const std::uint64_t max_window_bytes = settings.max_steps_in_flight * 3 / 4 * operation.get_block_bytes();
   const bool has_lane_inputs = settings.scope == detail::BatchScope::kLane;
   const std::uint64_t scale =
       settings.is_in_place
@@ -52,18 +58,17 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
       .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
       .has_blocks = has_lane_inputs && (operation.has_variable_blocks() || rank_count > 1 || settings.memory_scale > 1),
       .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
-  if (settings.is_in_place && settings.has_several_hosts && has_lane_inputs) {
+  if (settings.is_in_place && settings.host_count > 1 && has_lane_inputs) {
     const std::uint64_t max_step_count =
         std::min(kMaxDistributedStepsInFlight, settings.step_count / kMinDistributedWindowCount);
-    shape.max_window =
-        std::max(shape.max_window, find_window(count_memory_shares(geometry, settings.memory_scale) * kMaxWindowBytes,
-                                               /*is_power_of_two=*/false, max_step_count));
+    std::uint64_t window_bytes = count_memory_shares(geometry, settings.memory_scale) * kMaxWindowBytes;
+    if (is_large_job(settings.host_count)) {
+      window_bytes = std::max(window_bytes, std::min(kMinLargeJobShareCount * kMaxWindowBytes, max_window_bytes));
+    }
+    shape.max_window = std::max(shape.max_window, find_window(window_bytes, /*is_power_of_two=*/false, max_step_count));
   }
-  // Variable blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is
-  // limited at run time.
-  if (shape.has_blocks && operation.has_variable_blocks()) {
-    shape.max_window = find_window(settings.max_steps_in_flight * 3 / 4 * operation.get_block_bytes());
-  }
+  // Variable blocks mostly take address space. Their memory is limited at run time.
+  if (shape.has_blocks && operation.has_variable_blocks()) shape.max_window = find_window(max_window_bytes);
   if (!shape.has_blocks) {
     shape.frame_count = static_cast<Slot>(shape.max_window + 1);
     if (rank_count > 1) {

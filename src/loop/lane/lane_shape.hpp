@@ -24,7 +24,7 @@ struct LaneSettings {
   bool is_in_place = false;
   bool has_uniform_parameters = false;
   std::uint32_t memory_scale = 1;  // See PartitionMap.
-  bool has_several_hosts = false;
+  int host_count = 1;
   std::uint64_t step_count = 0;  // Of the whole loop.
 };
 

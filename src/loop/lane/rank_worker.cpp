@@ -44,7 +44,7 @@ RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner
                                              .is_in_place = context.partitions.is_in_place(),
                                              .has_uniform_parameters = parameters.is_uniform(),
                                              .memory_scale = context.partitions.get_map().get_memory_scale(),
-                                             .has_several_hosts = context.communicator.get_host_count() > 1,
+                                             .host_count = context.communicator.get_host_count(),
                                              .step_count = context.options.step_count});
   const int rank = context.communicator.rank();
   const int first_rank = rank - scanner.get_rank_index();

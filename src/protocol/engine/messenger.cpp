@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/job_scale.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -233,8 +235,11 @@ void Messenger::probe_after_silence(Nanoseconds now, std::span<const ExecutionSt
   LossEstimator& estimator = receiver_.get_loss_estimator();
   if (silence_timer_.get_deadline() == kNever) {
     const ExecutionState& oldest = *waiting_runs.front();
-    silence_timer_ = {estimator.get_request_delay(oldest.execution, waiting_runs.size() * oldest.value_bytes),
-                      LossEstimator::kMaxRequestInterval};
+    // In a large job some host is late in most calls, and all others probe meanwhile.
+    constexpr Nanoseconds kMaxProbeIntervalNs = 400'000'000;
+    silence_timer_ = {
+        estimator.get_request_delay(oldest.execution, waiting_runs.size() * oldest.value_bytes),
+        scale_duration(LossEstimator::kMaxRequestInterval, kMaxProbeIntervalNs, region_.get_settings().host_count)};
     silence_timer_.restart_after_interval(now);
     has_probed_ = false;
   }

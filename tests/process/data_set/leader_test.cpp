@@ -25,6 +25,18 @@ TEST_F(RunOnLeaders, OneRankOfEachHostCallsTheFunctionAndAllGetItsResult) {
   EXPECT_EQ(list_runs("function").size(), 12);
 }
 
+// The requests of more than 64 hosts pass through relays, and the last host is one.
+TEST_F(RunOnLeaders, ALargeJobRepeatsNoFinishedStageAfterTheLossOfARelay) {
+  settings_["GATE"] = "last";
+  start_machine("-n 66 --virtual-nodes 66 --timeout 60s --max-restarts 2");
+  wait_for_runs("last", 1);
+  signal_rank(*hosts_.at(0), 65, SIGKILL);
+  wait_for_runs("function", 67);
+  open_gate();
+  expect_success();
+  expect_single_runs();
+}
+
 TEST_F(RunOnLeaders, TheSuccessorOfTheOnlyLeaderRepeatsNoFinishedStage) {
   settings_["GATE"] = "last";
   start_machine("-n 3 --max-restarts 2");

@@ -7,7 +7,9 @@
 #include <atomic>
 #include <future>
 #include <numeric>
+#include <set>
 
+#include "base/job_scale.hpp"
 #include "system/process_info.hpp"
 #include "transport/address.hpp"
 #include "transport/keys.hpp"
@@ -37,7 +39,7 @@ class LeaderGroupTest : public testing::Test {
       servers_.emplace_back(
           std::move(listeners[layout.own_index]), layout.leaders[layout.own_index].server.key,
           [this, &group, host = layout.own_index](Bytes request) {
-            if (host == 0) ++coordinator_request_count_;
+            if (host == 0) record_coordinator_request(request);
             std::vector<std::byte> reply = group.handle_request(request.first(request.size() - sizeof(RequestTrailer)));
             if (++request_count_ % kRequestsPerLostReply == 0) throw std::runtime_error("disconnect");
             return reply;
@@ -47,6 +49,15 @@ class LeaderGroupTest : public testing::Test {
   }
   ~LeaderGroupTest() override {
     for (LeaderGroup& group : groups_) group.cancel();
+  }
+
+  // A request begins with its kind and its sender.
+  void record_coordinator_request(Bytes request) {
+    std::uint64_t sender = 0;
+    FieldReader(request.subspan(1)).read(sender);
+    ++coordinator_request_count_;
+    const std::scoped_lock lock(mutex_);
+    coordinator_clients_.insert(sender);
   }
 
   void run_on_all_hosts(const std::function<void(std::size_t host, LeaderGroup& group)>& function) {
@@ -69,6 +80,8 @@ class LeaderGroupTest : public testing::Test {
 
   std::atomic<int> request_count_ = 0;
   std::atomic<std::size_t> coordinator_request_count_ = 0;
+  std::mutex mutex_;  // Guards coordinator_clients_.
+  std::set<std::uint64_t> coordinator_clients_;
   std::deque<LeaderGroup> groups_;
   std::deque<transport::RequestServer> servers_;
 };
@@ -77,7 +90,7 @@ TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) { expect
 
 class LargeLeaderGroupTest : public LeaderGroupTest {
  protected:
-  static constexpr std::size_t kLargeHostCount = 3 * LeaderGroup::kFanIn;
+  static constexpr std::size_t kLargeHostCount = 3 * kMaxSmallJobHostCount;
 
   static void SetUpTestSuite() { raise_descriptor_limit(16 * kLargeHostCount, "the test's servers"); }
   LargeLeaderGroupTest() : LeaderGroupTest(kLargeHostCount) {}
@@ -88,6 +101,20 @@ TEST_F(LargeLeaderGroupTest, AGatherCostsTheCoordinatorFewerRequestsThanThereAre
   constexpr std::size_t kGatherCount = 10;
   expect_gathers(kGatherCount);
   EXPECT_LT(coordinator_request_count_, kGatherCount * kLargeHostCount * 3 / 4);
+}
+
+// The fetches of the coordinator's children count too.
+TEST_F(LargeLeaderGroupTest, OnlyTheRelaysSendCallsToTheCoordinatorAndEachCallerGetsItsOwnReply) {
+  run_on_all_hosts([&](std::size_t host, LeaderGroup& group) {
+    group.begin_service([](std::size_t caller, Bytes request) {
+      return encode_fields(caller * 1000 + decode_message<std::size_t>(request));
+    });
+    for (std::size_t value = 0; value < 3; ++value) {
+      EXPECT_EQ(group.call_service(encode_fields(value)), encode_fields(host * 1000 + value));
+    }
+  });
+  const std::scoped_lock lock(mutex_);
+  EXPECT_LE(coordinator_clients_.size(), count_relays(kLargeHostCount) + LeaderGroup::kFanOut);
 }
 
 TEST_F(LeaderGroupTest, AServiceGetsEachRequestOnceAndAllLeadersGetItsMessagesInOneOrder) {

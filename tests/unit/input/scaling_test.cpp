@@ -9,6 +9,7 @@
 #include <deque>
 #include <random>
 
+#include "base/job_scale.hpp"
 #include "harness/subprocess.hpp"
 #include "input/block_loader.hpp"
 #include "input/copy_client.hpp"
@@ -44,7 +45,7 @@ TEST(Scaling, ALeaderKeepsItsConnectionsToAllHosts) {
 
 // The servers accept no connection after the first request, so the later ones prove that the first one stays open.
 TEST(Scaling, ALeaderOfALargeJobConnectsToAllOtherHostsAndKeepsTheConnectionsInUse) {
-  constexpr std::size_t kHostCount = KeepaliveSender::kMaxSmallJobHostCount + 3;
+  constexpr std::size_t kHostCount = kMaxSmallJobHostCount + 3;
   constexpr std::size_t kOwnIndex = 5;
   raise_descriptor_limit(16 * kHostCount, "the test's servers");
   std::mutex mutex;

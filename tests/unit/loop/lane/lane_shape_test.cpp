@@ -32,13 +32,29 @@ TEST(LaneShape, ALongLoopOnSeveralHostsHasAWindowThatOutlastsAStall) {
                              {.max_steps_in_flight = 4096,
                               .scope = detail::BatchScope::kLane,
                               .is_in_place = true,
-                              .has_several_hosts = true,
+                              .host_count = 2,
                               .step_count = step_count})
         .max_window;
   };
   EXPECT_EQ(choose_window(1'000'000), 2048U);
   EXPECT_EQ(choose_window(8'192), 1024U);
   EXPECT_EQ(choose_window(5), 256U);
+}
+
+TEST(LaneShape, TheWindowOfALargeJobDoesNotShrinkWithItsLanes) {
+  const auto choose_window = [](int host_count, std::uint64_t max_steps_in_flight) {
+    const auto operation = make_sum_operator<std::uint64_t>();
+    return choose_lane_shape({operation.get_view(), 8192}, {.rank_count = 8, .max_rank_count = 8},
+                             {.max_steps_in_flight = max_steps_in_flight,
+                              .scope = detail::BatchScope::kLane,
+                              .is_in_place = true,
+                              .host_count = host_count,
+                              .step_count = 1'000'000})
+        .max_window;
+  };
+  EXPECT_EQ(choose_window(64, 4096), 512U);
+  EXPECT_EQ(choose_window(500, 4096), 2048U);
+  EXPECT_EQ(choose_window(500, 1024), 768U) << "the lane's address space limits it";
 }
 
 }  // namespace
