@@ -65,6 +65,7 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
     }
     replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
                                     [&] { return input.make_local_input(options.config); });
+    if (progress.has_closing_error) replay::check_closing_file_exists(remaining);
   } catch (const std::runtime_error&) {
     launcher_export.retire_stale_files(summary->marker, progress);
     throw;

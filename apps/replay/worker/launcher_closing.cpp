@@ -162,4 +162,13 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
                       std::bind_front(&LateClosingWrite::write_books, closing.get_write(), *text, agreed.job_id));
 }
 
+void check_closing_file_exists(const ReplayConfig& config) {
+  if (config.closing_path.empty()) return;
+  access_closing_file(config, [path = config.closing_path] {
+    if (is_stream(path) || std::filesystem::is_regular_file(path)) return;
+    throw std::runtime_error(fmt::format(
+        "--closing {} was removed, and this host could not write it again; copy it from another host", path));
+  });
+}
+
 }  // namespace rankscan::replay

@@ -58,4 +58,8 @@ class LauncherClosing {
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, Bytes received_books,
                              const LauncherClosing& closing, const std::function<InputConfig()>& prepare_input);
 
+// Follows that function on a host whose ranks have failed to write the file. The receipt of an earlier attempt does not
+// excuse its absence then. Throws if it is absent.
+void check_closing_file_exists(const ReplayConfig& config);
+
 }  // namespace rankscan::replay

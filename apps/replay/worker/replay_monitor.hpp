@@ -116,6 +116,7 @@ struct ReplayProgress {
   std::atomic<double> verify_seconds;
   std::array<char, 64> state_file_path;
   std::atomic<bool> has_closing_file;
+  std::atomic<bool> has_closing_error;  // In any attempt.
   // Of the latest markers that this launcher's ranks may have written, as a ring.
   std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
   std::atomic<std::size_t> marker_count;
@@ -197,7 +198,10 @@ class ReplayMonitor {
   void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
   void on_export_audited(const MarkerSummary& marker) noexcept { progress_.audit_id = marker.get_audit_id(); }
-  void on_closing_file_failed() noexcept { progress_.has_closing_file = false; }
+  void on_closing_file_failed() noexcept {
+    progress_.has_closing_error = true;
+    progress_.has_closing_file = false;
+  }
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:

@@ -8,10 +8,10 @@
 | So it did under `records --export` | Each rank checked the directory before it connected | The stage checks it | `ExportHostFault.AFailedDiskUnderTheRecordsCommand` |
 | A blocked export directory or Parquet process hung all hosts | Nothing watched them | Each access and each wait for the child is a watched operation | `ExportHostFault.ABlockedWrite`, `ParquetProcessFault.ABlockedWriterCostsOnlyItsHost` |
 | With that deadline, all hosts failed instead | A failed disk counted only in a recovery. A stage inside `on_finish` joins its blocked threads before its rank can begin one | A host with a timed-out operation asks for a coordinator, as a slow host does | The same two |
-| A killed Parquet process failed the job | Its death counted as an error of the input | It is started again once. A reader skips the frames that it has delivered, and a writer repeats its file | `ParquetProcessFault.AKilled*` |
+| A killed Parquet process failed the job | Its death counted as an error of the input | It is started again once. A reader skips the frames that it has delivered, and a writer repeats its file | `ParquetProcessFault.AKilled*`, `AReaderThatIsStartedAgainRepeatsNoRow` |
 | Its read error did too, as "may be truncated or corrupt" | Arrow reports both by one exception | The child sends the `errno` of Arrow's status | `ParquetProcessFault.AReadErrorCostsOnlyItsHost` |
 | One host's closing file failed all hosts, in every resume | Any writer's exception ended the loop | See below | `ReplayOutcome.AClosingFile*`, `ABlockedClosingFile*`, `ExportHostFault.TheLauncherWritesAClosingFileThatTheRanksCouldNot` |
-| Removing the only copy of a part during the export failed the job | The task's error ended the loop before it checked its output again | After the last copy, all ranks request a recovery, at most three times | `RemovalInTheExport.TheOnlyCopyOfAPartIsRecomputed` |
+| Removing the only copy of a part during the export failed the job | The task's error ended the loop before it checked its output again | After the last copy, all ranks request a recovery, at most three times | `RemovalInTheExport.TheOnlyCopyOfAPartIsRecomputed`, `BothDirectoriesAreCreatedAgain` |
 | So did removing the export directory | Only the publication and the audit expected that | A task reports it, and all hosts repeat the export | `RemovalInTheExport.TheExportDirectoryIsCreatedAgain` |
 
 The sweep of file faults and a second reading then showed these:
@@ -20,6 +20,7 @@ The sweep of file faults and a second reading then showed these:
 |---|---|---|---|
 | After one error at the export's start, the evicted host exited with 0 without a marker | Its launcher took the changed but empty directory for one that a script had moved | What a failed opening leaves counts as use. A launcher that cannot write the marker exits with 1 | `LauncherWithAgreedMarker.WritesItIntoADirectoryThatItsRanksHaveFailedToOpen` |
 | `records --export` failed on all hosts if one lacked its output directory, or could not read it | That is a usage error on one machine, and of a type that the export did not expect | Such a host exports nothing | `ExportHostFault.AHostWithoutOutputUnderTheRecordsCommand` |
+| With the first fix, a host exited with 0 if its closing file was removed, and a later attempt could not write it | Its launcher trusted the earlier attempt's flag, and then its receipt, which excuses a file that a script has moved | After an error of the ranks, the file must exist | `ExportHostFault.AClosingFileOfAnEarlierAttemptDoesNotCount` |
 | With the first fix, a stale mount failed all hosts | Each attempt took it for a removal | The fourth is an error of the host | `ExportHostFault.AStaleMount` |
 | A blocked disk hung a launcher that recomputed the books | Its watchdog sees only a process whose threads all sleep, and those of a conversion poll | Its operations have deadlines too | `ExportHostFault.ABlockedDiskEndsTheLaunchersRecomputation` |
 

@@ -2,6 +2,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <csignal>
+
+#include "replay/csv/parquet_file.hpp"
 #include "replay/host_directories.hpp"
 #include "system/file_descriptor.hpp"
 
@@ -115,6 +118,21 @@ TEST_F(ExportHostFault, TheLauncherWritesAClosingFileThatTheRanksCouldNot) {
   EXPECT_THAT(logs_, testing::Not(HasSubstr("recomputing the books")));
 }
 
+// The audit follows the closing files, which the next attempt writes again.
+TEST_F(ExportHostFault, AClosingFileOfAnEarlierAttemptDoesNotCount) {
+  set_fault({2}, {"block", "mkdir", "export/commit-"});
+  start_job(kHosts, kNight);
+  ASSERT_TRUE(wait_for_fault());
+  ASSERT_TRUE(remove(get_path(1, "closing.csv")));
+  create_directory(get_path(1, "closing.csv"));
+  kill_host(2);
+  EXPECT_EQ(wait_for_host(0).exit_status, 0);
+  const ProcessResult result = wait_for_host(1);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("the job is complete, but"));
+  expect_whole_export({0, 1});
+}
+
 TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
   ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
   set_fault({0}, {std::to_string(EIO), "mkdir", "export", "records"});
@@ -151,7 +169,6 @@ class ParquetProcessFault : public ExportHostFault {
     ExportHostFault::SetUp();
   }
 
-  // Its reader sends several frames.
   void write_parquet_file() {
     ASSERT_EQ(run_on_machine("replay -n 1 --trades trades.csv --output source").exit_status, 0);
     ASSERT_EQ(run_on_machine("records source --columns symbol,quantity,price --export parquet").exit_status, 0);
@@ -183,6 +200,28 @@ TEST_F(ParquetProcessFault, AKilledReaderIsStartedAgain) {
   const ProcessResult result = run_on_machine(std::string(kParquetReplay) + " --closing closing.csv");
   EXPECT_THAT(result.standard_error, HasSubstr("rankscan-parquet was ended by signal 9; starting it again"));
   EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(0, "expected.csv")));
+}
+
+// The rows exceed the socket's buffer, so the process is still running after its first frame.
+TEST_F(ParquetProcessFault, AReaderThatIsStartedAgainRepeatsNoRow) {
+  write_file({0}, "trades.csv", make_trades(0, 60'000));
+  write_parquet_file();
+  const File file = File::open_for_reading(get_path(0, "trades.parquet"));
+  const replay::ParquetFile parquet_file(file);
+  const auto read_all_rows = [&](bool kills_process) {
+    const auto reader = parquet_file.open_range({0, UINT64_MAX}, nullptr, '.');
+    std::string text;
+    for (std::string rows; reader->read_rows(rows), !rows.empty(); text += rows) {
+      if (!std::exchange(kills_process, false)) continue;
+      const std::vector<pid_t> processes = find_descendants(::getpid());
+      EXPECT_EQ(processes.size(), 1);
+      ::kill(processes.at(0), SIGKILL);
+    }
+    return text;
+  };
+  const std::string expected_text = read_all_rows(false);
+  ASSERT_GT(expected_text.size(), 1 << 20);
+  EXPECT_TRUE(read_all_rows(true) == expected_text);
 }
 
 TEST_F(ParquetProcessFault, AReadErrorCostsOnlyItsHost) {

@@ -22,11 +22,11 @@ class RemovalInTheExport : public HostDirectories {
     if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   }
 
-  void expect_complete_job(const std::string& removed_name) {
+  void expect_complete_job(const std::vector<std::string>& removed_names) {
     set_fault({0}, {"block", "open", "export/staging-", "replay-worker"});
     start_command(0, "replay -n 2 --generate 1000 --steps 10 --output output --export export --export-format csv");
     ASSERT_TRUE(wait_for_fault());
-    ASSERT_GT(remove_all(get_path(0, removed_name)), 0U);
+    for (const std::string& name : removed_names) ASSERT_GT(remove_all(get_path(0, name)), 0U);
     remove(get_marker_path());
     const ProcessResult result = wait_for_host(0);
     ASSERT_EQ(result.exit_status, 0) << result;
@@ -42,9 +42,12 @@ class RemovalInTheExport : public HostDirectories {
   }
 };
 
-TEST_F(RemovalInTheExport, TheOnlyCopyOfAPartIsRecomputed) { expect_complete_job("output/part-00001"); }
+TEST_F(RemovalInTheExport, TheOnlyCopyOfAPartIsRecomputed) { expect_complete_job({"output/part-00001"}); }
 
-TEST_F(RemovalInTheExport, TheExportDirectoryIsCreatedAgain) { expect_complete_job("export"); }
+TEST_F(RemovalInTheExport, TheExportDirectoryIsCreatedAgain) { expect_complete_job({"export"}); }
+
+// The repeated export cannot open the output.
+TEST_F(RemovalInTheExport, BothDirectoriesAreCreatedAgain) { expect_complete_job({"export", "output"}); }
 
 }  // namespace
 }  // namespace rankscan::test
