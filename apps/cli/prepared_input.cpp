@@ -211,6 +211,7 @@ void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64
   }
   if (!run) return;
   config.stored_run.step_count = run->step_count;
+  config.stored_run.saved_step_count = run->saved_step_count;
   config.stored_run.identity_file = share_with_ranks(run->identity);
 }
 

@@ -49,6 +49,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--encoder-version", config.encoder_version);
   visit("--mean-machine-ranks", config.mean_machine_rank_count);
   visit("--stored-steps", config.stored_run.step_count);
+  visit("--saved-steps", config.stored_run.saved_step_count);
   visit("--stored-identity", config.stored_run.identity_file);
   visit("--output-is-absent", config.stored_run.is_absent);
   visit("--has-run", config.stored_run.has_run);

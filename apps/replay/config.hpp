@@ -52,8 +52,9 @@ inline constexpr std::uint64_t kAmbiguousIdentityHash = 1;
 
 // What a launcher has found in its output directory.
 struct StoredRun {
-  std::uint64_t step_count = 0;  // Of the run to resume, or 0.
-  std::string identity_file;     // With that run's identity, for ReplayWorkerOptions::check_stored_identity.
+  std::uint64_t step_count = 0;        // Of the run to resume, or 0.
+  std::uint64_t saved_step_count = 0;  // Of that run.
+  std::string identity_file;           // With that run's identity, for ReplayWorkerOptions::check_stored_identity.
   // The rest is set only for kDeliveredFiles, but also without --resume.
   bool is_absent = false;  // The directory did not exist.
   bool has_run = false;
@@ -98,6 +99,8 @@ struct ReplayConfig {
 
   // Of the delivered files' events. It stays after the job.
   [[nodiscard]] std::string get_event_set_directory() const { return work_directory + "/events"; }
+  // True if the step count follows from the rank count, and no book depends on it.
+  [[nodiscard]] bool has_variable_step_count() const { return !has_given_step_count && !surcharge.is_enabled(); }
 };
 
 }  // namespace rankscan::replay

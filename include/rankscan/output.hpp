@@ -68,6 +68,9 @@ struct OutputOptions {
   // If it is set, its result replaces `metadata`. Only the ranks that inspect a directory call it, which are about one
   // of each host, so long metadata does not take memory in every rank.
   std::function<std::string()> make_metadata{};
+  // If the final carry does not depend on the step count: the name of the entry of `identity` that repeats that count.
+  // A resume then supersedes a directory whose run differs only in it, instead of refusing it.
+  std::string variable_step_count_name{};
 };
 
 struct OutputReaderOptions {

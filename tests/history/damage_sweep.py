@@ -96,6 +96,7 @@ class DamageJob(DiskFaultJob):
     def _start_new_job(self, host_count: int) -> None:
         """A job with other options does not continue the state of a killed one."""
         self._machines = MACHINES[:host_count]
+        self._rank_count = self._night.rank_count * host_count // HOST_COUNT
         for machine in MACHINES:
             shutil.rmtree(self._get_disk(machine) / "state", ignore_errors=True)
 

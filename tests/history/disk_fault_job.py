@@ -55,6 +55,7 @@ class DiskFaultJob:
         self._directory = directory
         self._launchers: list[Job] = []
         self._machines: tuple[int, ...] = MACHINES  # Those of the next job: the first few.
+        self._rank_count = night.rank_count
         self._wrapper: list[str] = []  # For all launchers.
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
         for machine in MACHINES:
@@ -71,7 +72,7 @@ class DiskFaultJob:
         wrapper = [*PID_NAMESPACE_PREFIX, self._program.with_name("inject_disk_fault"), fault.kind,
                    fault.operation_index, disk, self._directory / "operations"] if fault and fault.machine == machine else []
         command = [*self._network.get_command_prefix(machine), "env", "-C", disk, "RANKSCAN_LOG_RECOVERIES=1",
-                   *wrapper, *self._wrapper, self._program, "replay", "-n", self._night.rank_count,
+                   *wrapper, *self._wrapper, self._program, "replay", "-n", self._rank_count,
                    "--nodes", len(self._machines), "--node-rank", machine, *make_rendezvous_options(*self._machines),
                    "--key-file", "job.key", "--state-directory", "state", "--output", "output", "--resume", "--json",
                    "--cores", 1, "--no-pin", "--log-format", "text", *TIMEOUT_OPTIONS, *self._night.get_options()]

@@ -59,6 +59,8 @@ std::optional<ResumedRun> inspect_run(
     manifest->metadata.clear();
     manifest->launch_ids.clear();
     *run = {manifest->step_count, encode_fields(StoredIdentity{directory.get_path(), encode_manifest(*manifest)})};
+    if (const auto checkpoint = storage::find_checkpoint(directory, manifest->run_id, manifest->step_count).checkpoint)
+      (*run)->saved_step_count = checkpoint->step;
   };
   const bool is_complete =
       inspect_output_directory(config, std::chrono::nanoseconds(config.io_timeout_ns / 10), describe_run);
@@ -205,7 +207,10 @@ void check_output_identity(ReplayConfig config, Bytes identity) {
   const auto stored = decode_fields<StoredIdentity>(run->identity).value();
   storage::Manifest expected = storage::decode_manifest(identity, "the job's result");
   expected.added_identity = expected.identity;  // An encoded manifest does not tell which parameters were added.
-  storage::check_same_run(storage::decode_manifest(stored.manifest, stored.directory), expected, stored.directory);
+  config.has_given_step_count = config.step_count != 0;
+  if (config.has_variable_step_count()) expected.variable_step_count_name = kStepCountName;
+  const storage::Manifest found = storage::decode_manifest(stored.manifest, stored.directory);
+  if (!storage::has_other_step_count(found, expected)) storage::check_same_run(found, expected, stored.directory);
 }
 
 DirectoryContent inspect_directory_content(const ReplayConfig& config) {

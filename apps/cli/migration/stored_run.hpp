@@ -13,6 +13,7 @@ namespace rankscan::replay {
 struct ResumedRun {
   std::uint64_t step_count = 0;
   std::vector<std::byte> identity;  // For check_stored_identity, which must accept it before the count is used.
+  std::uint64_t saved_step_count = 0;
 };
 
 // The run that `config` resumes. Returns nullopt if there is none, or if the output directory is unreadable or blocks,

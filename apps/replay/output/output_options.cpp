@@ -81,7 +81,8 @@ OutputOptions make_lazy_output_options(const ReplayConfig& config, const EventSo
           .has_complete_identity = true,
           .allows_other_input = true,
           .has_partition_groups = true,
-          .make_metadata = [&source] { return describe_records(source); }};
+          .make_metadata = [&source] { return describe_records(source); },
+          .variable_step_count_name = config.has_variable_step_count() ? kStepCountName : ""};
 }
 
 std::uint64_t get_number(const RunIdentity& identity, const char* name) {

@@ -8,9 +8,12 @@
 namespace rankscan::replay {
 namespace {
 
-// The greatest one counts, so the steps of this job precede any stored run.
+constexpr std::uint64_t kProgressScale = 1 << 20;
+
+// The greatest one counts, so the steps of this job precede any stored run, and the furthest attempt the others.
 struct StepCountOffer {
   std::uint64_t has_started = 0;
+  std::uint64_t saved_share = 0;  // Of the stored run's steps, in units of 1 / kProgressScale.
   std::uint64_t step_count = 0;
   std::uint64_t identity_bytes = 0;
   std::int64_t rank = 0;
@@ -62,8 +65,10 @@ JobPlan agree_on_plan(Communicator& communicator, const ReplayConfig& config, co
   const std::vector<std::byte> identity =
       offers_stored_count ? read_whole_file(stored.identity_file) : std::vector<std::byte>();
   const PlanOffer offer{
-      .steps = {has_started ? 1U : 0U, has_started ? progress.total_step_count.load() : stored.step_count,
-                identity.size(), communicator.rank()},
+      .steps = {has_started ? 1U : 0U,
+                offers_stored_count ? stored.saved_step_count * kProgressScale / stored.step_count : 0,
+                has_started ? progress.total_step_count.load() : stored.step_count, identity.size(),
+                communicator.rank()},
       .fingerprint_alias = config.input.fingerprint_alias,
       .has_run = stored.has_run || has_started ? 1U : 0U,
       .has_event_set = stored.has_event_set || has_started ? 1U : 0U,

@@ -23,6 +23,11 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
                                const Manifest& manifest) {
   bool is_proven = true;
   Manifest run = manifest;
+  const auto is_superseded = [&](std::uint64_t run_id) {
+    const std::string name = format_retired_manifest_name(run_id);
+    const std::optional<std::vector<std::byte>> content = directory.read_file(name);
+    return content && has_other_step_count(decode_manifest(*content, directory.get_path(name)), manifest);
+  };
   for (const std::string& name : names) {
     std::optional<std::uint64_t> foreign_id;
     if (name == kVersion1CheckpointName && !manifest.version_1_parts) {
@@ -37,7 +42,7 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
     }
     if (foreign_id == manifest.identity_id) {
       is_proven = false;
-    } else if (foreign_id) {
+    } else if (foreign_id && !is_superseded(*foreign_id)) {
       throw std::runtime_error(fmt::format("{} belongs to another run", directory.get_path(name)));
     }
   }
@@ -71,8 +76,9 @@ struct DirectoryValidator::LeaderReport {
   Version1Parts version_1_parts;
   std::uint64_t metadata_version = 0;
   std::uint32_t has_outdated_metadata = 0;
-  std::uint32_t is_before_version_4 = 0;
   // Flags, in fields that leave no padding.
+  std::uint16_t is_before_version_4 = 0;
+  std::uint16_t has_other_step_count = 0;  // Only directory_key and run_start then describe the manifest.
   std::uint16_t has_run = 0;
   std::uint16_t is_resumed = 0;  // It may differ between hosts, so no collective call may depend on is_resumed_.
   std::uint16_t is_known_shared = 0;
@@ -190,6 +196,12 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
       return inspection;
     }
     report.has_run = 1;
+    if (has_other_step_count(*manifest, expected)) {
+      report.has_other_step_count = 1;
+      report.directory_key = manifest->directory_id | 1U;
+      report.run_start = manifest->get_start();
+      return inspection;
+    }
     // A launch id grows with each of a process's loops on one path, and a restarted process may have omitted some.
     // Only the program's identity then shows which loop has created the directory.
     const std::uint64_t max_omitted_count = expected.has_program_identity() ? UINT32_MAX : 0;
@@ -277,19 +289,21 @@ void DirectoryValidator::reject_ambiguous_run(std::vector<LeaderReport>& reports
 // Returns a stored run that the job may continue.
 std::optional<RunStart> DirectoryValidator::select_stored_run(const std::vector<LeaderReport>& reports) const {
   for (const LeaderReport& report : reports) {
-    if (report.directory_key != 0 && report.is_from_this_job != 0) return report.run_start;
+    if (report.directory_key != 0 && report.is_from_this_job != 0 && report.has_other_step_count == 0)
+      return report.run_start;
   }
   const auto is_refused = [](const LeaderReport& report) { return report.has_run != 0 && report.is_resumed == 0; };
   if (std::ranges::any_of(reports, is_refused) || !manifest_->has_program_identity()) return std::nullopt;
   // Of several attempts, one whose id covers the whole identity, and then the one that has most likely saved the most.
   std::map<RunStart::BlockKey, std::tuple<bool, std::uint64_t, std::size_t>> merits;
   for (const LeaderReport& report : reports) {
-    if (report.directory_key == 0) continue;
+    if (report.directory_key == 0 || report.has_other_step_count != 0) continue;
     auto& [has_whole_identity, checkpoint_step, directory_count] = merits[report.run_start.get_block_key()];
     has_whole_identity = report.run_start.run_id == manifest_->run_id;
     checkpoint_step = std::max(checkpoint_step, report.checkpoint_step);
     ++directory_count;
   }
+  if (merits.empty()) return std::nullopt;
   const auto best = std::ranges::max_element(merits, {}, [](const auto& entry) { return entry.second; });
   for (const LeaderReport& report : reports) {
     if (report.directory_key != 0 && report.run_start.get_block_key() == best->first) return report.run_start;
@@ -305,7 +319,7 @@ bool DirectoryValidator::is_known_run(const LeaderReport& report, std::optional<
 bool DirectoryValidator::must_supersede(const LeaderReport& report, std::optional<RunStart> start) const {
   if (report.directory_key == 0) return false;
   if (!manifest_->has_program_identity()) return !is_known_run(report, start);
-  return start && report.run_start.get_block_key() != start->get_block_key();
+  return report.has_other_step_count != 0 || (start && report.run_start.get_block_key() != start->get_block_key());
 }
 
 // Throws unless this rank's directory is empty, or belongs to the run `start`.
@@ -329,6 +343,8 @@ void DirectoryValidator::check_directory(const Inspection& inspection, std::opti
         directory_->get_path(), kManifestName));
   }
   if (may_supersede && must_supersede(report, start)) return;
+  if (report.has_other_step_count != 0)
+    throw std::runtime_error(fmt::format("a concurrent job has started another run in {}", directory_->get_path()));
   if (has_manifest && start) check_same_start(report.run_start, *start, *manifest_, directory_->get_path());
 }
 
@@ -342,7 +358,7 @@ void DirectoryValidator::supersede_earlier_runs(Findings& findings) const {
     if (own_start && !has_earlier_run) {
       print_diagnostic(fmt::format("warning: recomputing the run in {}, because {}", directory_->get_path(),
                                    manifest_->has_program_identity()
-                                       ? "other hosts have started it again with another host count or release"
+                                       ? "another attempt has had other hosts, ranks or another release"
                                        : "a resume needs an output identity"));
     }
     has_earlier_run = true;

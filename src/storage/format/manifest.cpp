@@ -152,8 +152,8 @@ bool has_damaged_manifest(const Directory& directory) try {
 
 // The new name is chosen before `is_selected` reads the manifest, so a concurrent job that replaces the manifest after
 // that read has taken the same name, and the rename fails.
-void rename_manifest(const Directory& directory, std::string_view suffix, const std::function<bool()>& is_selected) {
-  const std::string first_name = fmt::format("{}.{}", kManifestName, suffix);
+void rename_manifest(const Directory& directory, const std::string& first_name,
+                     const std::function<bool()>& is_selected) {
   std::string name = first_name;
   for (int index = 1; directory.read_status(name); ++index) name = fmt::format("{}.{}", first_name, index);
   if (is_selected()) directory.rename_exclusively(kManifestName, name);
@@ -206,6 +206,7 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   manifest.identity = make_storable_identity(numbered);
   manifest.added_identity.assign(manifest.identity.begin() + count, manifest.identity.end());
   manifest.has_complete_identity = options.has_complete_identity;
+  manifest.variable_step_count_name = options.variable_step_count_name;
   return manifest;
 }
 
@@ -269,6 +270,16 @@ void check_same_run(const Manifest& found, const Manifest& expected, std::string
   }
   check_same_identity(found.identity, expected.identity, origin);
   throw std::runtime_error(fmt::format("{} belongs to another run", origin));
+}
+
+bool has_other_step_count(const Manifest& found, const Manifest& expected) {
+  if (expected.variable_step_count_name.empty() || found.step_count == expected.step_count) return false;
+  RunIdentity identity = found.identity;
+  for (auto& [name, value] : identity) {
+    if (name == kStepCountName || name == expected.variable_step_count_name)
+      value = std::to_string(expected.step_count);
+  }
+  return std::ranges::is_permutation(identity, expected.identity);
 }
 
 void check_resumable_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
@@ -367,8 +378,12 @@ std::optional<Manifest> read_intact_manifest(const Directory& directory) try {
   return std::nullopt;
 }
 
+std::string format_retired_manifest_name(std::uint64_t run_id) {
+  return fmt::format("{}.{}", kManifestName, format_id(run_id));
+}
+
 void retire_manifest(const Directory& directory, RunStart start) {
-  rename_manifest(directory, format_id(start.run_id), [&] {
+  rename_manifest(directory, format_retired_manifest_name(start.run_id), [&] {
     const std::optional<Manifest> manifest = read_manifest(directory);
     return manifest && manifest->get_start().get_block_key() == start.get_block_key();
   });
@@ -378,7 +393,8 @@ void publish_manifest(const Directory& directory, Manifest manifest) {
   manifest.directory_id = generate_random_id();
   directory.create();
   if (has_damaged_manifest(directory))
-    rename_manifest(directory, "damaged", [&] { return has_damaged_manifest(directory); });
+    rename_manifest(directory, fmt::format("{}.damaged", kManifestName),
+                    [&] { return has_damaged_manifest(directory); });
   directory.publish_file(kManifestName, encode_manifest(manifest));
 }
 

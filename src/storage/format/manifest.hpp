@@ -66,6 +66,7 @@ struct Manifest {
   std::optional<Version1Parts> version_1_parts;
   RunIdentity added_identity;          // Of the options that made this manifest. It is stored as a part of `identity`.
   bool has_complete_identity = false;  // Likewise. It is not stored.
+  std::string variable_step_count_name{};  // Likewise.
   // Neither are these. Release 0.4 did not number the entries with one name, and stored only the last of them.
   std::uint64_t unordered_identity_id = 0;
   RunIdentity unordered_identity{};  // Reversed.
@@ -100,6 +101,8 @@ struct Manifest {
 // does not compare run_id and origin_id, which a job takes from the stored run.
 void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin);
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin);
+// True if `expected` has a variable_step_count_name, and `found` differs from it only in the step count.
+[[nodiscard]] bool has_other_step_count(const Manifest& found, const Manifest& expected);
 // Throws if nothing shows that the run `found` has the operator and the initial carry of `expected`.
 void check_resumable_run(const Manifest& found, const Manifest& expected, std::string_view origin);
 // Throws unless the directories of two starts with the identity of `run` have the same output. If the program has named
@@ -113,6 +116,7 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
 // The same, but a damaged manifest counts as missing.
 [[nodiscard]] std::optional<Manifest> read_intact_manifest(const Directory& directory);
+[[nodiscard]] std::string format_retired_manifest_name(std::uint64_t run_id);
 // Renames the manifest to manifest.json.RUN_ID, if it has the block key of `start`.
 void retire_manifest(const Directory& directory, RunStart start);
 // Creates the directory and, unless it has an intact one, its manifest, with a new directory_id. A damaged one is

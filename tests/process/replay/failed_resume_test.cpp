@@ -69,6 +69,25 @@ TEST_F(Resume, ADirectoryOfAnAttemptWithAnotherHostCountIsUsedOrIgnored) {
     EXPECT_EQ(get_output(run_on_machine(fmt::format("records {}", paths))), expected);
 }
 
+// The default step count depends on the rank count. Host 0 has the greater one, and no checkpoint.
+TEST_F(Resume, ADirectoryOfAnAttemptWithAnotherDefaultStepCountIsIgnored) {
+  write_file({0, 1, 2}, "trades.csv", make_trades(0, 20'000));
+  const std::string words = "replay --trades trades.csv --output output --resume --json";
+  EXPECT_THAT(get_output(run_on_machine(words + " -n 1")), testing::HasSubstr("\"step_count\": 5,"));
+  for (const std::string& name : list_checkpoint_names(get_path(0, "output"))) remove(get_path(0, "output") / name);
+  const std::map<std::string, std::size_t> earlier_files = hash_files(get_path(0, "output"));
+  get_output(run_on_hosts({1, 2}, words + " -n 4"));
+  const std::string expected = get_output(run_on_machine("records output", 1));
+  for (const bool has_manifest : {true, false}) {
+    if (!has_manifest) remove(get_path(0, "output/manifest.json"));
+    EXPECT_THAT(get_output(run_on_hosts({0, 1, 2}, words + " -n 3")), testing::HasSubstr("\"first_step\": 2,"));
+    get_output(run_on_machine("records --check-directory output"));
+    EXPECT_EQ(get_output(run_on_machine("records output ../1/output ../2/output")), expected);
+  }
+  EXPECT_EQ(hash_files(get_path(0, "output")).at("part-00000"), earlier_files.at("part-00000"));
+  EXPECT_THAT(run_on_machine(words + " -n 1 --steps 5").standard_error, testing::HasSubstr("belongs to another run"));
+}
+
 TEST_F(Resume, AReaderRefusesTwoIncompleteAttempts) {
   const std::string words = "replay -n 6 --generate 2000 --steps 10 --output output --output-copies 1";
   ASSERT_EQ(run_on_hosts({0, 1, 2}, words).exit_status, 0);
