@@ -1,5 +1,7 @@
 #include "agent/epoch_resources.hpp"
 
+#include <unistd.h>
+
 #include <fmt/format.h>
 
 #include "agent/epoch_setup.hpp"
@@ -59,6 +61,7 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   for (const int core : host_.cores.cores) {
     if (std::cmp_less(core, resources.cores.size())) resources.cores.set(core);
   }
+  resources.agent_process_id = ::getpid();
   resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
   const auto has_node_rank = [&](int host_id) { return host_id < options.host_count; };
   const auto may_return = [](const protocol::Peer& peer) { return peer.incarnation != 0; };

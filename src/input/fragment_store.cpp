@@ -22,13 +22,12 @@ constexpr std::chrono::milliseconds kWatchdogInterval{20};
 }  // namespace
 
 storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable,
-                                          SetClaim* claim) {
+                                          SetClaim* claim, int agent_process_id) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 1;; ++attempt) {
     try {
       is_durable ? directory.create() : directory.create_temporary();
-      while (claim != nullptr && !claim->acquire_lock(directory))
-        std::ignore = directory.create_file(claim->get_name());
+      while (claim != nullptr && !claim->acquire_lock(directory)) claim->create_file(directory, agent_process_id);
       if (std::optional<storage::DirectoryFile> file = directory.create_file(name)) return std::move(*file);
       throw std::system_error(EEXIST, std::generic_category(), "cannot create " + directory.get_path(name));
     } catch (const std::system_error& error) {
@@ -95,7 +94,7 @@ class FragmentStore::Files {
   void create_files() {
     stem_ = format_file_stem(options_.key, options_.origin_id, generate_random_id());
     cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise,
-                                    options_.claim.get());
+                                    options_.claim.get(), options_.resources.agent_process_id);
     index_file_ = create_unique_file(directory_, stem_ + std::string(kIndexFileSuffix), false);
     byte_count_ = 0;
     options_.must_synchronise ? directory_.sync() : cell_file_->disable_writeback();

@@ -29,7 +29,7 @@ struct StoreOptions {
 // It also creates the directory, with `is_durable` durably, and `claim` unless that is null. `name` is random. Throws
 // std::system_error.
 storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable,
-                                          SetClaim* claim = nullptr);
+                                          SetClaim* claim = nullptr, int agent_process_id = 0);
 
 // Thread-safe. Once a file operation has failed or timed out, every method that waits throws its exception.
 class FragmentStore {

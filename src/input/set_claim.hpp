@@ -1,5 +1,6 @@
-// A claim is an empty file which says that the files of its origin are not committed. It exists before any of them, and
-// the processes that rely on them hold a shared lock on it. An exclusive lock thus proves that they are abandoned.
+// A claim is a file which says that the files of its origin are not committed. It exists before any of them, and the
+// processes that rely on them hold a shared lock on it. Nobody does while such a process is being replaced, so the
+// claim also names its job's agent. An exclusive lock and the end of that agent prove that the files are abandoned.
 #pragma once
 
 #include <memory>
@@ -15,7 +16,8 @@ class SetClaim {
  public:
   explicit SetClaim(std::string name) : name_(std::move(name)) {}
 
-  [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
+  // Does nothing if the claim exists.
+  void create_file(const storage::Directory& directory, int agent_process_id) const;
   // Waits while another process removes the origin's files. Returns false if the directory has no such claim.
   bool acquire_lock(const storage::Directory& directory);
 
@@ -30,5 +32,7 @@ class SetClaim {
 // Returns the claim `name` with an exclusive lock, or nullopt if it is missing or in use.
 [[nodiscard]] std::optional<storage::DirectoryFile> lock_abandoned_claim(const storage::Directory& directory,
                                                                          const std::string& name);
+// False unless the claim `name` names an agent that runs on this machine.
+[[nodiscard]] bool has_running_agent(const storage::Directory& directory, const std::string& name);
 
 }  // namespace rankscan::input

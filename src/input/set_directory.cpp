@@ -114,6 +114,7 @@ void remove_abandoned_sets(const storage::Directory& directory, SetWriter writer
     try {
       const std::optional<storage::DirectoryFile> lock = lock_abandoned_claim(directory, name);
       if (!lock || may_be_committed(directory, claim->key, origin_id)) continue;
+      if (claim->writer.job_id != writer.job_id && has_running_agent(directory, name)) continue;
       remove_files(directory, [&](const SetFileName& file) {
         return file.origin_id == origin_id &&
                (file.kind == SetFileKind::kData || file.kind == SetFileKind::kRecordDraft);

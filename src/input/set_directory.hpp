@@ -21,7 +21,8 @@ void complete_replacement(const storage::Directory& directory, const SetRecord& 
                           std::span<const std::uint64_t> replaced_origin_ids);
 
 // Removes the uncommitted sets whose claim no process has locked, except those of `kept_origin_ids`. It also keeps
-// those of other communicators of the job of `writer`, since they may be open while their leader is being replaced.
+// those of other communicators of the job of `writer`, and of other jobs that run on this machine, since they may be
+// open while their leader is being replaced.
 void remove_abandoned_sets(const storage::Directory& directory, SetWriter writer,
                            std::span<const std::uint64_t> kept_origin_ids);
 
