@@ -13,7 +13,6 @@
 #include "input/linked_stop_source.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
-#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -22,7 +21,6 @@ namespace {
 constexpr Nanoseconds kMaxCatalogAgeNs = 5'000'000'000;
 // The page cache is faster than this, and a device or a network file system is slower.
 constexpr Nanoseconds kSlowLoadNs = 1'000'000;
-constexpr const char* kReadVerb = "read the data set in";
 
 struct Run {
   std::uint64_t step = 0;
@@ -282,13 +280,12 @@ BlockLoader::BlockLoader(const DataSetState& set, std::uint64_t block_bytes)
       files_(set.get_files()),
       remote_(set.get_remote()),
       path_(files_->get_path()),
-      io_timeout_(set.get_options().io_timeout),
       is_recomputable_(set.get_options().is_recomputable),
       plan_(set.get_block_plan(block_bytes)) {}
 
 std::optional<CellBlock> BlockLoader::load_locally(std::uint64_t partition, std::size_t block,
                                                    LoadBuffers& buffers) const {
-  const WatchedOperation operation(kReadVerb, path_, io_timeout_);
+  const WatchedOperation operation = files_->watch_read();
   const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog();
   const Nanoseconds start_time = get_monotonic_time();
   Pieces pieces(*this, {partition, partition + 1}, plan_->get_steps(block), buffers);
@@ -320,7 +317,7 @@ bool BlockLoader::load_partitions(PartitionRange partitions, StepRange steps, Lo
   Pieces pieces(*this, partitions, steps, buffers);
   pieces.copy_pieces(buffers.previous_pieces);
   const auto read_locally = [&] {
-    const WatchedOperation operation(kReadVerb, path_, io_timeout_);
+    const WatchedOperation operation = files_->watch_read();
     return pieces.read_locally(*files_->get_catalog());
   };
   if (!read_locally() && !read_from_any_host(pieces, buffers, AwaitedRead::find_current() == nullptr, stop_token))
@@ -338,7 +335,7 @@ bool BlockLoader::read_from_any_host(Pieces& pieces, LoadBuffers& buffers, const
     const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
     std::string local_fault;
     {
-      const WatchedOperation operation(kReadVerb, path_, io_timeout_);
+      const WatchedOperation operation = files_->watch_read();
       const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog(
           std::max(get_monotonic_time() - kMaxCatalogAgeNs, placement ? placement->creation_time : 0));
       if (pieces.read_locally(*catalog)) return true;

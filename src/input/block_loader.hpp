@@ -110,7 +110,6 @@ class BlockLoader {
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
   std::string path_;
-  std::chrono::nanoseconds io_timeout_;
   bool is_recomputable_;
   std::shared_ptr<const BlockPlan> plan_;
 };

@@ -44,6 +44,7 @@ std::vector<std::byte> read_fragments(SetFiles& files, Bytes body) {
   FieldReader reader(body);
   for (ChunkRange& range : ranges) reader.read(range);
   for (; fragments.size() < kReadReplyBytes && header.range_count < ranges.size(); ++header.range_count) {
+    const WatchedOperation operation = files.watch_read();
     catalog->read_pieces(std::span(ranges).subspan(header.range_count), state, append_pieces);
   }
   files.report_faults(state);
@@ -96,6 +97,7 @@ struct CopyServer::State {
   }
 
   std::vector<std::byte> handle_request(Bytes request) {
+    set_blocked_thread_policy(BlockedThreadPolicy::kAbandon);
     const RequestTrailer trailer = read_trailer(request);
     if (trailer.kind == RequestKind::kKeepalive) return {};
     if (trailer.kind == RequestKind::kLeader) {

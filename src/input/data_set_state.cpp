@@ -20,9 +20,11 @@ thread_local std::uint64_t locality_query_count = 0;
 
 }  // namespace
 
+// A tool that reads without a job has no other copy to turn to, so it waits for its disk.
 DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network)
     : options_(std::move(options)),
-      files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
+      files_(
+          std::make_shared<SetFiles>(options_.directories, options_.key, network ? options_.io_timeout : kNoTimeout)),
       remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>())),
       history_(network ? network->get_set_history() : std::make_shared<SetHistory>()),
       registry_(network ? network->get_set_registry() : nullptr) {

@@ -10,8 +10,9 @@
 
 namespace rankscan::input {
 
-SetFiles::SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key)
-    : directories_(storage::make_directories(directories)), selection_{key} {}
+SetFiles::SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key,
+                   std::chrono::nanoseconds io_timeout)
+    : directories_(storage::make_directories(directories)), io_timeout_(io_timeout), selection_{key} {}
 
 void SetFiles::select_files(std::uint64_t origin_id, bool is_exclusive) {
   const std::scoped_lock lock(mutex_);
@@ -38,6 +39,7 @@ std::shared_ptr<const FragmentCatalog> SetFiles::load_catalog(std::span<const st
 std::shared_ptr<const FragmentCatalog> SetFiles::get_catalog(Nanoseconds min_time) {
   if (const std::scoped_lock lock(mutex_); catalog_ && catalog_time_ >= min_time) return catalog_;
   try {
+    const WatchedOperation operation = watch_read();
     return load_catalog(directories_);
   } catch (const std::system_error& error) {
     warn_of_fault(error.what());

@@ -8,6 +8,7 @@
 #include "base/time.hpp"
 #include "input/fragment_catalog.hpp"
 #include "input/fragment_store.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::input {
 
@@ -17,9 +18,13 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   using DamageHandler = std::function<void(const std::shared_ptr<SetFiles>& files, const std::string& stem)>;
 
   // Only a set that is opened without a job has several directories.
-  SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key);
+  SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key,
+           std::chrono::nanoseconds io_timeout = std::chrono::nanoseconds::max());
 
-  [[nodiscard]] std::string get_path() const { return directories_.front().get_path(); }
+  [[nodiscard]] std::string get_path() const { return path_; }
+
+  // For reads that do not run on a DirectoryWorker.
+  [[nodiscard]] WatchedOperation watch_read() const { return {"read the data set in", path_, io_timeout_}; }
 
   // See FileSelection.
   void select_files(std::uint64_t origin_id, bool is_exclusive);
@@ -58,6 +63,8 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
                                                       bool verifies_marked_files = false);
 
   std::vector<storage::Directory> directories_;
+  std::string path_ = directories_.front().get_path();
+  std::chrono::nanoseconds io_timeout_;
   mutable std::mutex mutex_;
   FileSelection selection_;
   std::shared_ptr<const FragmentCatalog> catalog_;

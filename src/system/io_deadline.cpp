@@ -23,7 +23,9 @@ using std::chrono::nanoseconds;
 
 constexpr nanoseconds kNoIoTimeout = nanoseconds::max();
 constexpr int kChecksPerTimeout = 24;
+constexpr std::chrono::milliseconds kMinCheckInterval{5};
 constexpr std::chrono::milliseconds kBlockedCheckInterval{100};
+constexpr std::chrono::milliseconds kMaxCheckInterval{60'000};
 // From the timeout until it is final. Outside stages and loops, an eviction waits for a call to time out.
 constexpr std::chrono::seconds kEvictionTime{40};
 // The same if no eviction is possible. The owner of an IoThread on the same disk can report an error meanwhile.
@@ -129,9 +131,8 @@ class IoMonitor {
   [[noreturn]] void run_checks() {
     std::unique_lock lock(mutex_);
     for (bool is_any_blocked = false;;) {
-      const nanoseconds interval =
-          std::min<nanoseconds>(min_timeout_.load() / kChecksPerTimeout,
-                                is_any_blocked ? kBlockedCheckInterval : std::chrono::milliseconds(60'000));
+      const nanoseconds interval = std::clamp<nanoseconds>(min_timeout_.load() / kChecksPerTimeout, kMinCheckInterval,
+                                                           is_any_blocked ? kBlockedCheckInterval : kMaxCheckInterval);
       timeout_shortened_.wait_for(lock, interval);
       try {
         is_any_blocked = check_threads(interval);

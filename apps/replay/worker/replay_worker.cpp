@@ -31,6 +31,7 @@
 #include "replay/worker/replay_report.hpp"
 #include "replay/worker/verification.hpp"
 #include "system/diagnostic.hpp"
+#include "system/host_error.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::replay {
@@ -103,6 +104,11 @@ class ReplayWorker {
     return error.status();
   } catch (const InputError& error) {
     return {StatusCode::kInvalidArgument, error.what()};
+  } catch (const std::exception& error) {
+    if (!is_host_error(error)) throw;
+    // It has occurred between two stages, where this rank cannot continue. The eviction ends the process.
+    const auto raise_error = [exception = std::current_exception()] { std::rethrow_exception(exception); };
+    return run_with_recovery(communicator_, [&] { input_handler_.run_guarded(0, raise_error); });
   }
 
   // One rank's error fails the job on all ranks, or evicts its host.

@@ -62,6 +62,12 @@ TEST_F(ConversionFault, ABlockedOperationBetweenStagesEvictsItsHost) {
   EXPECT_THAT(expect_right_books(" --io-timeout 3s"), HasSubstr("events.tmp, which exceeds the I/O timeout"));
 }
 
+// The ranks read the list of trade files from an unnamed file of their launcher, outside any stage.
+TEST_F(ConversionFault, AnErrorBetweenTwoStagesCostsOnlyItsHost) {
+  set_fault({1}, {std::to_string(EIO), "pread", "(deleted)", "replay-worker"});
+  EXPECT_THAT(expect_right_books(), HasSubstr("Input/output error"));
+}
+
 TEST_F(ConversionFault, TheOnlyHostWithATradeFileParsesItDespiteAFullDisk) {
   for (const int host : {0, 2}) remove(get_path(host, "b.csv"));
   set_fault({1}, {std::to_string(ENOSPC), "write", "/output/"});

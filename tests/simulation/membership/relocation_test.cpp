@@ -115,6 +115,25 @@ TEST(IdleHosts, AQuarantinedHostGetsRanksOnlyIfTheJobNeedsItAndThenKeepsThem) {
   EXPECT_TRUE(job.get_latest_membership()->find_host(2));
 }
 
+TEST(IdleHosts, AHostBehindABrokenLinkGetsRanksOnlyForTheInputOfATask) {
+  StageJob job(5);
+  job.start_job();
+  job.set_data_partition([](std::uint16_t source, std::uint16_t destination) {
+    return std::set{source, destination} == std::set{SimulatedJob::get_port(3), SimulatedJob::get_port(4)};
+  });
+  ASSERT_TRUE(job.run_until_host_count(4, 60 * kSecondNs));
+  const auto has_ranks = [&](int host_id) { return job.get_latest_membership()->find_host(host_id).has_value(); };
+  ASSERT_FALSE(has_ranks(4));
+  job.set_needs_idle_hosts(true);
+  EXPECT_FALSE(job.run_until([&] { return has_ranks(4); }, 5 * kSecondNs));
+  job.set_needs_task_input(true);
+  ASSERT_TRUE(job.run_until([&] { return has_ranks(4); }, 2 * kSecondNs));
+  job.set_needs_idle_hosts(false);
+  ASSERT_TRUE(job.run_until_host_count(4, 60 * kSecondNs));
+  EXPECT_TRUE(has_ranks(4));
+  EXPECT_TRUE(job.run_to_end());
+}
+
 TEST(IdleHosts, ADrainingHostLeaves) {
   StageJob job(5);
   job.start_job();

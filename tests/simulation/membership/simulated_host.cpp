@@ -134,6 +134,7 @@ class SimulatedHost::Driver final : public EpochDriver {
     if (signal == LoopSignal::kSupervised) return is_action_polled();
     if (signal == LoopSignal::kInStage) return host_.job_.get_program().is_in_stage;
     if (signal == LoopSignal::kNeedsIdleHosts) return host_.job_.needs_idle_hosts();
+    if (signal == LoopSignal::kNeedsTaskInput) return host_.job_.needs_task_input();
     return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_
                                               : signal == LoopSignal::kRecoverable && is_action_polled();
   }

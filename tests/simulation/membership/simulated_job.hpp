@@ -59,6 +59,9 @@ class SimulatedJob : public ControlNetwork {
   }
   // Sets LoopSignal::kNeedsIdleHosts on all hosts. From the first call on, the agents sample that signal.
   void set_needs_idle_hosts(bool needs_idle_hosts);
+  // Likewise LoopSignal::kNeedsTaskInput.
+  void set_needs_task_input(bool needs_task_input) { needs_task_input_ = needs_task_input; }
+  [[nodiscard]] bool needs_task_input() const { return needs_task_input_; }
   void enable_trace() { is_traced_ = true; }
 
   [[nodiscard]] const JobSettings& get_settings() const { return settings_; }
@@ -115,6 +118,7 @@ class SimulatedJob : public ControlNetwork {
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
   bool is_traced_ = false;
+  bool needs_task_input_ = false;
   std::optional<bool> needs_idle_hosts_;
   std::map<std::uint16_t, TerminationReason> exits_;
   std::map<std::uint64_t, std::string> events_;

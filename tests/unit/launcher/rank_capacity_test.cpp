@@ -38,10 +38,10 @@ TEST(RankCapacity, ASpareTakesOnlyTheRanksThatItsLimitsAllow) {
   job::LaunchOptions options = make_options();
   options.is_spare = true;
   EXPECT_EQ(compute_rank_capacity(options, {.thread_count = 1}).rank_count, 0);
-  const RankCapacity capacity = compute_rank_capacity(options, {.thread_count = 66});
+  const RankCapacity capacity = compute_rank_capacity(options, {.thread_count = 76});
   EXPECT_EQ(capacity.rank_count, 10);
-  EXPECT_THAT(capacity.requirement, testing::StartsWith("64 ranks need 228 further threads"));
-  EXPECT_EQ(compute_rank_capacity(options, {.thread_count = 228}).requirement, "");
+  EXPECT_THAT(capacity.requirement, testing::StartsWith("64 ranks need 292 further threads"));
+  EXPECT_EQ(compute_rank_capacity(options, {.thread_count = 292}).requirement, "");
 }
 
 }  // namespace
