@@ -1,4 +1,4 @@
-# Open: new launchers wait for an earlier job that started without a host
+# New launchers waited for an earlier job that started without a host
 
 **Found by** a sweep of the membership simulator, restricted to three hosts, 15% loss, 40 ms of jitter, slow stores, a short start timeout
 and several rendezvous addresses. It was not tried on real processes.
@@ -7,9 +7,9 @@ and several rendezvous addresses. It was not tried on real processes.
 keep exiting with "hosts ... of an earlier job, which may still be running", although no state was lost. In the same sweep, seed 23890700 violated
 "every returned host becomes a voter".
 
-**Cause.** Not traced, and no fix was tried. Both symptoms precede the [change of the calibration](../network/outage-during-calibration.md), which alters what a seed does.
-An independent tester's sweep of f9e72a1 found the blocked start in seeds 10031771, 11676567, 27662220, 30510257 and 30776872, and the missing voter in 14031338.
+**Cause.** Traced in seed 910275. The first membership of such a job lists the missing host as a voter, although no agent can vote for it. A new job needs the promise of a majority of the
+earlier job's voters, and that host could never give one. So if one further voter had not stored that membership, no set of hosts was enough.
 
-**Test.** `KnownIssueTakeover.AnEarlierJobThatStartedWithoutAHostNeedsNoOperator`. It depends on the seed.
+**Fix.** `can_block_job` counts a missing host as having promised. Any quorum of the earlier job consists of hosts that were present, so it still contains one that has.
 
-Since the simulator runs the supervisor's real decisions, the test has seed 12916119. Seeds 13497954 and 13894694 end with the same error.
+**Test.** `Takeover.AnEarlierJobThatStartedWithoutAHostNeedsNoOperator`. Seeds 13497954 and 13894694 pass too. The missing voter of seeds 23890700 and 14031338 was not traced.

@@ -3,10 +3,12 @@
 namespace rankscan::protocol {
 namespace {
 
+// A host that was missing at the job's start has no vote in its first membership, so every quorum lacks it anyway.
 bool can_block_job(const std::vector<Membership>& memberships, const std::set<std::uint64_t>& incarnations) {
   const auto is_included = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
+  const auto is_blocking = [&](const Peer& peer) { return peer.is_missing() || is_included(peer); };
   return std::ranges::all_of(memberships, [&](const Membership& membership) {
-    return membership.is_quorum(is_included) && std::ranges::any_of(membership.hosts, is_included);
+    return membership.is_quorum(is_blocking) && std::ranges::any_of(membership.hosts, is_included);
   });
 }
 

@@ -105,9 +105,8 @@ TEST(Takeover, AnEvictedHostLearnsTheOutcomeOverAnotherLink) { EXPECT_NO_THROW(r
 TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
 
 // See journal/bugs/membership/wait-for-a-job-that-started-without-a-host.md.
-TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(12916119)),
-                          "hosts that have kept their state need no operator");
+TEST(Takeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
+  for (const std::uint64_t seed : {12916119, 910275}) EXPECT_NO_THROW(run_fault_scenario(seed)) << seed;
 }
 
 // See journal/bugs/membership/displaced-voter-changes-its-identifier.md.
