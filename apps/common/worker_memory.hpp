@@ -11,7 +11,8 @@ class WorkerMemory {
  public:
   // Creates `byte_count` zero bytes.
   explicit WorkerMemory(std::size_t byte_count);
-  // `path` is get_path() of the command's object, which must still exist.
+  // `path` is get_path() of the command's object, which must still exist. If the command has exited, the process is
+  // killed.
   explicit WorkerMemory(const std::string& path);
 
   [[nodiscard]] std::string get_path() const;

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "system/file_io.hpp"
+#include "system/host_error.hpp"
 #include "system/io_deadline.hpp"
 
 namespace rankscan {
@@ -98,6 +99,9 @@ File::~File() {
 File File::open_with_flags(const std::filesystem::path& path, int flags) {
   const WatchedOperation operation("open", path);
   const auto descriptor = static_cast<int>(file_io::open_file(path.c_str(), flags));
+  // The process that has shared it through get_descriptor_path() has exited.
+  if (descriptor == -ENOENT && path.native().starts_with("/proc/"))
+    throw HostError(ENOENT, fmt::format("cannot open {}: {}", path.native(), std::generic_category().message(ENOENT)));
   if (descriptor < 0) {
     throw_file_error((flags & O_EXCL) != 0 ? "create" : "open", path.native(), -descriptor);
   }
