@@ -37,10 +37,11 @@ foreach(entry IN LISTS scenarios)
   set_tests_properties(history.${scenario} PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 endforeach()
 
-# A sample of the night campaigns. Each run creates its inputs again, because they are those of one program.
+# A sample of the night campaigns, with each fault and each stage once. A host is cut off or rebooted only in early stages,
+# so that it cannot miss the job's end. Each run creates its inputs again, because they are those of one program.
 add_test(NAME history.night
          COMMAND sh -c "rm -rf night && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
-                 ${CMAKE_CURRENT_SOURCE_DIR}/replay_campaign.py night --single-fault --seed 4 --jobs 8 --parallel 1
+                 ${CMAKE_CURRENT_SOURCE_DIR}/replay_campaign.py night --single-fault --seed 65 --jobs 13 --parallel 1
                  --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(history.night PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 add_test(NAME history.damage
