@@ -49,7 +49,7 @@ add_test(NAME history.damage
                  ${CMAKE_CURRENT_SOURCE_DIR}/damage_sweep.py damage --parallel 1
                  --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --match "^finished (mix-host-counts |merge-output)"
                  "^finished flip output/(manifest.json|events/.*cells) 3" "^conversion flip .*/checkpoint-.*cells 3"
-                 "^conversion truncate .*/rows/N-N 3")
+                 "^conversion truncate .*/rows/N-N 3" "^(finished empty|export delete) .*export/id 1")
 set_tests_properties(history.damage PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 if(RANKSCAN_ARROW_PYTHON)
   add_test(NAME history.night-model

@@ -52,11 +52,12 @@ std::optional<struct stat> read_attributes(const fs::path& path) {
   return std::nullopt;
 }
 
-std::uint64_t read_export_id(const fs::path& directory) {
+// Returns nullopt if the file is missing or malformed.
+std::optional<std::uint64_t> read_export_id(const fs::path& directory) {
   const fs::path path = directory / kStateName / kIdName;
   if (std::uint64_t export_id = 0; std::istringstream(read_text(path).value_or("")) >> std::hex >> export_id)
     return export_id;
-  throw InputError(fmt::format("{} is missing or malformed; remove the export directory", path.string()));
+  return std::nullopt;
 }
 
 // It also makes an NFS client drop its cached lookups of names that other hosts have changed.
@@ -80,6 +81,8 @@ std::vector<fs::path> list_data_files(const fs::path& directory) {
 bool has_prefix(std::string_view prefix, const fs::path& entry) {
   return entry.filename().native().starts_with(prefix);
 }
+
+std::string format_plan_prefix(std::uint64_t export_id) { return fmt::format("{}{:016x}", kPlanPrefix, export_id); }
 
 bool is_ignored_entry(const fs::path& entry) {
   return entry.filename().native().starts_with('.') || entry.filename() == "lost+found";
@@ -150,12 +153,21 @@ ExportDirectory::ExportDirectory(fs::path path, std::uint64_t export_id, std::ui
       export_id_(export_id),
       staging_path_(path_ / kStateName / fmt::format("{}{:016x}", kStagingPrefix, job_id)) {}
 
+// The marker has a checksum, and the file with the id has none. Without either, the names of the plans have the id.
+bool ExportDirectory::has_other_export() const {
+  if (const auto marker_id = parse_marker(read_marker().value_or("")).export_id) return *marker_id != export_id_;
+  if (!fs::exists(path_ / kStateName) || is_emptied(path_)) return false;
+  if (const std::optional<std::uint64_t> export_id = read_export_id(path_)) return *export_id != export_id_;
+  const std::string plan_prefix = format_plan_prefix(export_id_);
+  std::vector<fs::path> plans = list_entries(path_ / kStateName);
+  std::erase_if(plans, std::not_fn(std::bind_front(has_prefix, kPlanPrefix)));
+  // Release 0.4.0 has recorded no plan.
+  if (plans.empty()) return read_marker() || !list_data_files(path_).empty();
+  return !std::ranges::all_of(plans, std::bind_front(has_prefix, plan_prefix));
+}
+
 void ExportDirectory::check_export_id() const {
-  const std::optional<std::uint64_t> marker_id = parse_marker(read_marker().value_or("")).export_id;
-  if (marker_id.value_or(export_id_) != export_id_ ||
-      (fs::exists(path_ / kStateName) && !is_emptied(path_) && read_export_id(path_) != export_id_)) {
-    throw_other_export(path_);
-  }
+  if (has_other_export()) throw_other_export(path_);
 }
 
 bool ExportDirectory::is_unused() const {
@@ -166,7 +178,7 @@ bool ExportDirectory::is_unused() const {
   };
   if (std::ranges::any_of(list_entries(path_), shows_use)) return false;
   if (!fs::exists(path_ / kStateName)) return true;
-  const std::string plan_prefix = fmt::format("{}{:016x}", kPlanPrefix, export_id_);
+  const std::string plan_prefix = format_plan_prefix(export_id_);
   return is_emptied(path_) &&
          (read_export_id(path_) != export_id_ ||
           std::ranges::any_of(list_entries(path_ / kStateName), std::bind_front(has_prefix, plan_prefix)));
@@ -180,7 +192,7 @@ void ExportDirectory::open_staging() const {
 void ExportDirectory::open_staging_beside_other_files() const {
   const fs::path state_path = path_ / kStateName;
   const bool has_state = fs::exists(state_path);
-  if (!has_state || (is_emptied(path_) && read_export_id(path_) != export_id_)) {
+  if (!has_state || (read_export_id(path_) != export_id_ && !has_other_export())) {
     // A rename does not replace a directory that has a file, on any file system, so one of several hosts succeeds.
     const fs::path draft_path = path_ / fmt::format("{}.{:016x}.tmp", kStateName, generate_random_id());
     fs::create_directory(draft_path);
@@ -192,8 +204,8 @@ void ExportDirectory::open_staging_beside_other_files() const {
     if (error && !fs::exists(state_path)) throw fs::filesystem_error("cannot rename", draft_path, error);
     fs::remove_all(draft_path);
   }
-  sync_ancestors(state_path / kIdName);
   check_export_id();
+  sync_ancestors(state_path / kIdName);
   record_interrupted_plans();
   create_shared_directory(staging_path_);
   // Another export may have taken the directory while it counted as emptied.

@@ -88,6 +88,7 @@ class ExportDirectory {
   void commit_marker(std::string_view marker, const FilePredicate& is_obsolete) const;
 
  private:
+  [[nodiscard]] bool has_other_export() const;
   [[nodiscard]] std::filesystem::path get_plan_path(std::uint64_t plan_id) const;
   [[nodiscard]] std::filesystem::path get_publication_path(const std::filesystem::path& file_path,
                                                            std::string_view name) const;

@@ -91,13 +91,7 @@ PartWriter::OpenPart PartWriter::create_part(PartName name) {
         name.kind == PartKind::kOutput && settings_.is_new_run && created_partitions_.insert(name.partition).second;
     name.generation = is_first ? 0 : generate_part_generation();
     part.name = format_part_name(name);
-    try {
-      part.file = directory_.create_file(part.name);
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::no_such_file_or_directory) throw;
-      directory_.create();  // The next checkpoint restores the manifest, and the commit all that was removed.
-      part.file = directory_.create_file(part.name);
-    }
+    part.file = directory_.create_file(part.name);
   }
   return part;
 }
