@@ -44,6 +44,8 @@ A damaged manifest had to be deleted by hand. A directory that was removed durin
 **Fix.** A damaged manifest counts as missing, so the other files must belong to the run. It is renamed, and only if its first or last member, or a prefix, shows that it was one. The writer of each checkpoint restores a missing one,
 and a running job accepts a directory without one. Tests: `Resume.AJobContinuesItsOwnDirectory*`, `Resume.AJobRefillsItsDirectory*` and `SavedOutput.AManifestThatTheDeviceCorrupts*`.
 
+**A wrong first fix** also created a missing directory again. Three existing tests failed, and were right: a directory that disappears may have been on a disk that is no longer mounted, so it still evicts its host.
+
 **On NFS** an exclusive rename is a link and a removal, and that removal could hit the manifest of a concurrent job. It is now a rename to a private name, which is undone if it has taken another file.
 `FileSystem.ARenameByLinkRemovesOnlyTheFileThatItHasLinked` shows the interleaving on a local disk; it was not run on NFS.
 
@@ -57,4 +59,17 @@ and a running job accepts a directory without one. Tests: `Resume.AJobContinuesI
 | A subgroup refused its own set after its mark | Only the job's marks reset the counts of calls | A subgroup with marks counts its own calls, under a key that differs for a later subgroup of the same members | `DataSetOrigin.ASubgroupThatReturnsToItsMark*` |
 
 ## The sweep
-SWEEP
+`tests/history/damage_sweep.py` has 708 jobs: a finished night and three killed ones, five kinds of damage to each kind of file, on one host, on all and in a shared directory, and ten rearrangements. Its first whole run passed 696.
+
+It found one further bug. An empty or missing `.rankscan-export/id` on one host failed every resume on all hosts. The marker, or else the names of the recorded plans, now show whose export it is, and the file is written again.
+The test is the sweep's sample, `history.damage`.
+
+**A file that the user may not read is not treated as damaged.** On one host it evicts that host. On all hosts the job fails and names it, and the sweep checks that the resume after `chmod` succeeds.
+An unreadable manifest or marker can be another run's, so a job must not replace it. Ignoring unreadable files of the other kinds would be safe, and was not built.
+
+The sweep omits the closing file, which is refused and kept if it is no longer recognisable, and the launchers' state.
+
+## Still open
+- **A reboot of all hosts with a part of the output, between a loop's return and the job's end,** fails the job; a resume succeeds. A new launcher would have to prove that it has the earlier one's disk, for each
+  committed output: its state directory can be as old as the disk. That needs a change of the final audit and its model, which was not attempted. Test: `KnownIssueReturnedHost.OutputSurvivesARebootOfAllItsHosts`.
+- **A night of release 0.4.0 with a zone in a column's name** has stored other times than a new conversion gives, so its records cannot be continued without its events. The refusal is correct.

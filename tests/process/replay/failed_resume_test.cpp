@@ -121,7 +121,7 @@ TEST_F(Resume, TheSharesOfAnEarlierReleaseAreConvertedAgain) {
   EXPECT_EQ(read_file(get_path(0, "closing.csv")), read_file(get_path(0, "expected.csv")));
 }
 
-TEST_F(Resume, AJobRefillsItsDirectoryThatIsRemovedDuringTheSteps) {
+TEST_F(Resume, AJobRefillsItsDirectoryThatIsEmptiedDuringTheSteps) {
   if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
   write_file({0}, "trades.csv", make_trades(0));
   const std::string words = "replay -n 2 --trades trades.csv --steps 10 --output ";
@@ -129,7 +129,8 @@ TEST_F(Resume, AJobRefillsItsDirectoryThatIsRemovedDuringTheSteps) {
   set_fault({0}, {"block", "open", "/output/part-"});
   start_command(0, words + "output");
   ASSERT_TRUE(wait_for_fault());
-  remove_all(get_path(0, "output"));
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(get_path(0, "output")), {}))
+    remove_all(path);
   remove(get_marker_path());
   get_output(wait_for_job());
   wrappers_.clear();
