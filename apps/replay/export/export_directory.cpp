@@ -13,6 +13,7 @@
 #include "system/diagnostic.hpp"
 #include "system/file.hpp"
 #include "system/io_deadline.hpp"
+#include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -290,6 +291,18 @@ void ExportDirectory::publish_file(const fs::path& staged_path, std::string_view
   // A file that replaces a gathered one belongs to the gathered export too.
   if (!fs::exists(path) || fs::exists(earlier_record)) std::ignore = File::open_for_writing(record);
   if (try_rename(staged_path, path) && earlier_record != record) fs::remove(earlier_record);
+}
+
+void ExportDirectory::record_earlier_publications(const StoredMarker& marker) const {
+  const auto is_listed_here = [host = get_host_name(), directory = fs::absolute(path_)](const auto& entry) {
+    return entry.second.host == host && entry.second.directory == directory;
+  };
+  // If all hosts have one name and one path, the marker does not tell a gathered file.
+  if (marker.export_id || std::ranges::all_of(marker.files, is_listed_here) || !fs::exists(path_ / kStateName)) return;
+  for (const auto& entry : marker.files) {
+    if (is_listed_here(entry) && parse_plan_id(entry.first) && find_file_size(entry.first))
+      std::ignore = File::open_for_writing(get_publication_path(get_path(entry.first), entry.first));
+  }
 }
 
 bool ExportDirectory::may_have_gathered_files() const {

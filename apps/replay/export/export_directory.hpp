@@ -18,6 +18,8 @@
 
 namespace rankscan::replay {
 
+struct StoredMarker;
+
 inline constexpr std::string_view kExportMarkerName = "_export.json";
 
 [[noreturn]] void throw_other_export(const std::filesystem::path& path);
@@ -69,6 +71,8 @@ class ExportDirectory {
 
   // Gives a staged file its name, unless an earlier call has done so.
   void publish_file(const std::filesystem::path& staged_path, std::string_view name) const;
+  // Release 0.4.0 has not recorded its publications. If it has written `marker`, those that it lists here count.
+  void record_earlier_publications(const StoredMarker& marker) const;
   // False if publish_file has created all data files here. Otherwise an operator may have copied some from other hosts.
   [[nodiscard]] bool may_have_gathered_files() const;
   // Removes the files that publish_file has created here, and before them the marker unless `keeps_marker`. It needs no

@@ -121,7 +121,9 @@ StoredMarker parse_marker(std::string_view text) try {
   std::uint64_t row_count = 0;
   for (const Json& file : object.at("files")) {
     const ExportedFile& parsed =
-        marker.files[file.at("name")] = {.row_count = file.at("row_count"),
+        marker.files[file.at("name")] = {.host = file.value("host", ""),
+                                         .directory = file.value("directory", ""),
+                                         .row_count = file.at("row_count"),
                                          .byte_count = file.at("byte_count"),
                                          .checksum = parse_id(file.at("xxh3")),
                                          .totals = {file.at("record_count"), parse_id(file.at("digest"))}};

@@ -26,7 +26,7 @@ struct StoredMarker {
   std::optional<std::uint64_t> export_id;  // Release 0.4.0 has written none.
   std::optional<std::uint64_t> plan_id;
   std::optional<std::uint64_t> content_hash;  // As in ExportPlan.
-  std::map<std::string, ExportedFile> files;  // Their counts and checksums, by name.
+  std::map<std::string, ExportedFile> files;  // By name, and without their tokens.
   RecordTotals totals;
 };
 

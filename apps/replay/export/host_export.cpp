@@ -1,10 +1,8 @@
 #include "replay/export/host_export.hpp"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <climits>
 
 #include "base/field_codec.hpp"
 #include "replay/input/input_error.hpp"
@@ -13,6 +11,7 @@
 #include "system/diagnostic.hpp"
 #include "system/host_error.hpp"
 #include "system/io_deadline.hpp"
+#include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
 namespace rankscan::replay {
@@ -45,12 +44,6 @@ bool may_differ_since_release_0_4(const fs::path& path, const ExportedFile& file
     line_count += std::ranges::count(bytes, std::byte{'\n'});
   }
   return line_count != file.row_count + 1;
-}
-
-std::string get_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
 }
 
 }  // namespace
@@ -129,6 +122,7 @@ void HostExport::open_directory() {
     if (has_other_totals || are_different(marker.content_hash, plan_.content_hash))
       throw_other_export(options_.directory);
     directory_.record_plan(*marker.plan_id, "");
+    directory_.record_earlier_publications(marker);
   }
   const std::vector<std::byte> planned_files =
       plan_.has_only_committed_files ? std::vector<std::byte>() : encode_fields(plan_.files);

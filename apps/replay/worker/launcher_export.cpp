@@ -82,6 +82,7 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
       throw std::runtime_error(fmt::format("{} is not this job's, and is kept because a later job may have written it",
                                            marker_path.string()));
     }
+    directory.record_earlier_publications(parse_marker(stored.value_or("")));
     // Without the receipt, all files that the job has listed are in other directories.
     directory.remove_published_files(has_agreed_marker);
     if (has_agreed_marker) return;

@@ -30,10 +30,11 @@ removes all files that its host has published, unless it has gathered ones. That
 | The directory lacks the job's marker | A script may move the marker of a shared directory as soon as one host has exited |
 | The marker's `host` and `directory`, or a receipt named by its hash | Containers can have one name and one path, and then every assignment of the files gives the same marker |
 
-A second reading found three more ways to keep a duplicate, also on a host with ranks:
+A second reading found four more ways to keep a duplicate, also on a host with ranks:
 
 - A record was removed before its file was replaced or removed, was not synchronised, and was created without a check for errors. A kill, a power failure or a full disk then made an own file look gathered.
 - A host that had written all files of the earlier marker counted as gathered, although it had the records.
+- The files of release 0.4.0 have no records. Those that its marker lists on this host and in this directory now get one, unless it lists all files so.
 - A read error of the marker or of a plan counted as a missing file, and a failed listing as an empty directory.
 
 The tests are `IdleHostExport.*`, `LauncherWithPublishedFile.*` and `ExportDirectory.AFailedListingIsNoAnswer`. The cost is three more `fsync` calls on each host, and one empty directory for each job.

@@ -22,7 +22,7 @@ class IdleHostExport : public HostDirectories {
   }
 
   // Three hosts export, and then hosts 0 and 1 resume the job with host 2 as a spare. Returns the listed files.
-  std::multiset<std::string> resume_with_spare() {
+  std::multiset<std::string> resume_with_spare(const std::function<void()>& change_export = [] {}) {
     const std::string words =
         "replay -n 3 --generate 30000 --steps 10 --output output --resume --closing closing.csv --export export "
         "--export-format csv";
@@ -34,6 +34,7 @@ class IdleHostExport : public HostDirectories {
       }
       EXPECT_EQ(run_on_hosts({0, 1, 2}, words).exit_status, 0);
     }
+    change_export();
     remove(get_path(0, "closing.csv"));
     block_closing_file(get_path(0));
     start_job({0, 1}, words);
@@ -52,6 +53,21 @@ class IdleHostExport : public HostDirectories {
 
 TEST_F(IdleHostExport, ItRemovesItsFilesThatTheOtherHostsHaveWrittenAgain) {
   const std::multiset<std::string> listed_names = resume_with_spare();
+  EXPECT_EQ(list_data_files({0, 1, 2}), listed_names);
+}
+
+// That release has recorded neither its plan nor its publications.
+TEST_F(IdleHostExport, ItAlsoRemovesThoseOfRelease04) {
+  const std::multiset<std::string> listed_names = resume_with_spare([&] {
+    nlohmann::json marker = nlohmann::json::parse(read_file(get_path(2, "export/_export.json")));
+    for (const char* const name : {"export_id", "marker_xxh3"}) marker.erase(name);
+    write_file({0, 1, 2}, "export/_export.json", marker.dump());
+    for (const int host : {0, 1, 2}) {
+      for (const fs::path& path : fs::directory_iterator(get_path(host, "export/.rankscan-export"))) {
+        if (path.filename() != "id") remove(path);
+      }
+    }
+  });
   EXPECT_EQ(list_data_files({0, 1, 2}), listed_names);
 }
 
