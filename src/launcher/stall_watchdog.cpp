@@ -1,16 +1,16 @@
 #include "launcher/stall_watchdog.hpp"
 
 #include <fmt/format.h>
-#include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <ctime>
 
 #include "agent/supervisor/signal_source.hpp"
 #include "base/duration.hpp"
 #include "system/diagnostic.hpp"
 #include "system/error_stream.hpp"
+#include "system/small_thread.hpp"
 
 namespace rankscan::launcher {
 namespace {
@@ -51,36 +51,37 @@ void StallWatchdog::watch_end_of_job(int exit_status) {
   start_thread("warning: the removal of this host's temporary files", exit_status);
 }
 
+// A std::thread frees memory in the new thread, for which the allocator reserves 64 MiB that each agent would inherit.
 void StallWatchdog::start_thread(std::string message_prefix, int exit_status) {
   stop_watching();
+  message_prefix_ = std::move(message_prefix);
+  exit_status_ = exit_status;
   is_stop_requested_ = false;
-  // The thread inherits the mask, and must not receive the signals that a SignalSource reads.
-  sigset_t signals;
-  sigset_t previous_signals;
-  ::sigfillset(&signals);
-  ::pthread_sigmask(SIG_BLOCK, &signals, &previous_signals);
-  try {
-    thread_ = std::thread([this, prefix = std::move(message_prefix), exit_status] {
-      const std::optional<std::string> duration = wait_for_stall();
-      if (!duration) return;
-      print_diagnostic(fmt::format("{} has blocked {}", prefix, *duration));
-      flush_log_backlog(kLogFlushTimeoutNs);
-      ::_exit(exit_status);
-    });
-  } catch (const std::system_error&) {
-    thread_ = {};  // The launcher reports a limit on threads or memory when it starts the ranks.
-  }
-  ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  thread_ = start_small_thread(
+      [](void* watchdog) -> void* {
+        static_cast<StallWatchdog*>(watchdog)->exit_after_stall();
+        return nullptr;
+      },
+      this);
+}
+
+void StallWatchdog::exit_after_stall() {
+  const std::optional<std::string> duration = wait_for_stall();
+  if (!duration) return;
+  print_diagnostic(fmt::format("{} has blocked {}", message_prefix_, *duration));
+  flush_log_backlog(kLogFlushTimeoutNs);
+  ::_exit(exit_status_);
 }
 
 void StallWatchdog::stop_watching() {
-  if (!thread_.joinable()) return;
+  if (!thread_) return;
   {
     const std::scoped_lock lock(mutex_);
     is_stop_requested_ = true;
   }
   stop_requested_.notify_one();
-  thread_.join();
+  ::pthread_join(*thread_, nullptr);
+  thread_.reset();
 }
 
 // It counts samples and not the clock's time, which also passes while the process is stopped.

@@ -3,11 +3,12 @@
 // while all others do too. A wait with its own timeout wakes periodically, and is not affected.
 #pragma once
 
+#include <pthread.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <string>
-#include <thread>
 
 #include "base/time.hpp"
 
@@ -46,15 +47,18 @@ class StallWatchdog {
   // A stall keeps `exit_status` unless that is 0.
   void watch_end_of_job(int exit_status);
   void start_thread(std::string message_prefix, int exit_status);
+  void exit_after_stall();
   // Returns the duration of a stall, or nullopt once the watch has been stopped.
   std::optional<std::string> wait_for_stall();
 
   Nanoseconds timeout_ns_;
   std::string option_;
+  std::string message_prefix_;
+  int exit_status_ = 0;
   std::mutex mutex_;
   std::condition_variable stop_requested_;
   bool is_stop_requested_ = false;
-  std::thread thread_;
+  std::optional<pthread_t> thread_;  // Also absent if a limit has prevented its start.
 };
 
 }  // namespace rankscan::launcher

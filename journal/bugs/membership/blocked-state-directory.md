@@ -27,6 +27,8 @@ long for 100,000 files on NFS. The ranks' monitor also never ends, and the launc
 
 **What the sweep then found.** One task ran unwatched calls on an `IoThread`, whose caller kept waking to poll. Those calls now run on the caller's thread.
 
+The first version used `std::thread`, whose allocator arena each agent inherited. That changed when an agent runs out of memory, and failed `MemoryLimit.AnAgentWithoutHeapMemoryIsALostHost`.
+
 **Limits.** A launcher that reads trades or opening books from a pipe is not watched before the job, because the writer may take any time. A thread that wakes periodically hides a stall. A process that the
 kernel blocks uninterruptibly prints the error, but cannot end; the child process above avoids that for a state directory that is blocked from the start.
 
