@@ -112,7 +112,10 @@ void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& m
   } else if (is_terminated && progress.error_code == StatusCode::kUnavailable) {
     print_diagnostic("the replay was stopped while it waited for other ranks, so it has saved no further checkpoint");
   } else if (const std::string error = monitor.read_error(); !error.empty()) {
-    if (last_line.find(error) == std::string::npos) print_diagnostic("error: " + error);
+    // A rank that waits for the others gets the job's failure with this prefix.
+    constexpr std::string_view kWaitPrefix = "cannot assemble all ranks: ";
+    const std::size_t cause_offset = error.starts_with(kWaitPrefix) ? kWaitPrefix.size() : 0;
+    if (last_line.find(error.substr(cause_offset)) == std::string::npos) print_diagnostic("error: " + error);
   } else if (!is_terminated) {
     // Until the ranks have agreed on a checkpoint, the step count is 0 whatever an earlier run has saved.
     print_diagnostic(progress.step_count == 0

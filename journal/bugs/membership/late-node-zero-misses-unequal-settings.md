@@ -1,4 +1,4 @@
-# Open: a late node 0 does not learn that the settings differ
+# A late node 0 did not learn that the settings differ
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -7,6 +7,7 @@
 **Cause.** The others meet at the second address, and fail there. A failed host deliberately joins no further rendezvous host, because restarted
 hosts would otherwise pass one failure on forever.
 
-**No fix was tried.** One could send the reason as text for node 0's message, without making it a termination.
+**Fix.** A failed host answers node 0 with its reason as text, which node 0 adds to its own error. It is no termination, so node 0 still waits for restarted hosts.
+If the others have already exited, nobody can tell it.
 
-**Test.** `KnownIssueUnequalSettings.LateNodeZeroNamesTheOption`.
+**Test.** `UnequalSettings.LateNodeZeroNamesTheOption`.

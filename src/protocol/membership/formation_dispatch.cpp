@@ -1,4 +1,6 @@
 // How a Formation dispatches a message, by the sender's job and the version of its membership.
+#include <fmt/format.h>
+
 #include "protocol/membership/formation.hpp"
 
 namespace rankscan::protocol {
@@ -19,6 +21,11 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
     if (refuse_other_job(sender, *join, message.receiver_incarnation == options_.self.incarnation)) return;
     join_client_.on_join(join->destination);
     inform_late_host(sender, *join);
+    // This host will not join node 0, which would otherwise wait without knowing why. The failure does not spread.
+    if (!membership_ && summary_.has_failed() && sender.host_id == 0 && options_.self.host_id != 0) {
+      outbox_.emplace_back(sender, Refusal{fmt::format("host {} has failed: {}", options_.self.host_id,
+                                                       summary_.termination.value().message)});
+    }
   }
   if (message.sender_incarnation == options_.self.incarnation) {
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
