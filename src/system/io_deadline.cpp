@@ -26,7 +26,7 @@ constexpr int kChecksPerTimeout = 24;
 constexpr std::chrono::milliseconds kMinCheckInterval{5};
 constexpr std::chrono::milliseconds kBlockedCheckInterval{100};
 constexpr std::chrono::milliseconds kMaxCheckInterval{60'000};
-// From the timeout until it is final. Outside stages and loops, an eviction waits for a call to time out.
+// From the timeout until it is final. An eviction may have to wait for a quorum.
 constexpr std::chrono::seconds kEvictionTime{40};
 // The same if no eviction is possible. The owner of an IoThread on the same disk can report an error meanwhile.
 constexpr std::chrono::seconds kReportTime{1};

@@ -214,8 +214,10 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);
   } else {
     // A faulty host would take seconds to save its state, while a failed epoch only repeats the steps in flight. These
-    // moves are optional, so they never fail a call outside a step loop, and a rebalancing fails none.
-    should_fail_epochs_ = !directive.evicted_host_ids.empty() && has_signal(job, LoopSignal::kRecoverable);
+    // moves are optional, so they never fail a call outside a step loop, and a rebalancing fails none. The calls that
+    // wait for a blocked rank would only time out.
+    should_fail_epochs_ =
+        !directive.evicted_host_ids.empty() && (has_signal(job, LoopSignal::kRecoverable) || condition_.has_io_timeout);
   }
 }
 

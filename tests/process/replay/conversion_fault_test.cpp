@@ -62,6 +62,16 @@ TEST_F(ConversionFault, ABlockedOperationBetweenStagesEvictsItsHost) {
   EXPECT_THAT(expect_right_books(" --io-timeout 3s"), HasSubstr("events.tmp, which exceeds the I/O timeout"));
 }
 
+// The ranks open it outside any stage, and no call would time out.
+TEST_F(ConversionFault, ABlockedBinaryTradeFileEvictsItsHost) {
+  ASSERT_EQ(run_on_machine("convert a.csv a.bin").exit_status, 0);
+  write_file({1, 2}, "a.bin", read_file(get_path(0, "a.bin")));
+  set_fault({1}, {"block", "open", "a.bin", "replay-worker"});
+  const ProcessResult result = run_on_hosts(kHosts, "replay -n 3 --trades a.bin --io-timeout 3s --timeout 600s");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("a.bin, which exceeds the I/O timeout"));
+}
+
 // The ranks read the list of trade files from an unnamed file of their launcher, outside any stage.
 TEST_F(ConversionFault, AnErrorBetweenTwoStagesCostsOnlyItsHost) {
   set_fault({1}, {std::to_string(EIO), "pread", "(deleted)", "replay-worker"});
