@@ -33,6 +33,12 @@ The launcher of `rankscan run` does not know its program.
 | Use the directory that the job's ranks have | With `--job-name` it may differ between hosts |
 | The ranks of `records --export` put the marker into the outcome, and the launcher finds `--export` in its own arguments | Chosen. It shares the replay's code from there. If a script hides the directory, the host exits with 1 |
 
+## A host that is silent until the others have exited
+Such a host gets at most the datagrams that have waited in its socket's buffer. The books of a large night take megabytes, and are then only on the disks of hosts
+without a running process. So it cannot get them, unless those hosts wait for it without a limit, and a dead host would then hold every job. It recomputes a small night. Otherwise it exits with 1, says that the job is
+complete, and names the remedy (`LauncherWithoutRanks.DoesNotRecomputeTheBooksOfALargeNight`). A host that returns in the seconds
+in which the others still announce the outcome could get the books from them; that was not built.
+
 ## What it costs
 - A replay with `--nodes` has two more all-reduces. With an idle host, each informing agent polls every 20 ms.
 - The job waits for a spare that is still hashing ([within bounds](../bugs/membership/idle-hosts-failed-or-hung-the-job.md)), and once for about 3 s for a listed host that is silent.

@@ -13,6 +13,7 @@
 #include "system/diagnostic.hpp"
 #include "system/file.hpp"
 #include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 #include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
@@ -267,11 +268,6 @@ std::set<std::uint64_t> ExportDirectory::list_probe_tokens() const {
   return tokens;
 }
 
-std::optional<std::uint64_t> ExportDirectory::find_file_size(std::string_view name) const {
-  const std::optional<struct stat> attributes = read_attributes(get_path(name));
-  return attributes ? std::optional<std::uint64_t>(attributes->st_size) : std::nullopt;
-}
-
 fs::path ExportDirectory::make_staged_path() const {
   return staging_path_ / fmt::format("{:016x}.tmp", generate_random_id());
 }
@@ -300,7 +296,7 @@ void ExportDirectory::record_earlier_publications(const StoredMarker& marker) co
   // If all hosts have one name and one path, the marker does not tell a gathered file.
   if (marker.export_id || std::ranges::all_of(marker.files, is_listed_here) || !fs::exists(path_ / kStateName)) return;
   for (const auto& entry : marker.files) {
-    if (is_listed_here(entry) && parse_plan_id(entry.first) && find_file_size(entry.first))
+    if (is_listed_here(entry) && parse_plan_id(entry.first) && path_exists(get_path(entry.first)))
       std::ignore = File::open_for_writing(get_publication_path(get_path(entry.first), entry.first));
   }
 }

@@ -63,8 +63,6 @@ class ExportDirectory {
   [[nodiscard]] std::set<std::uint64_t> list_probe_tokens() const;
 
   [[nodiscard]] std::filesystem::path get_path(std::string_view name) const { return path_ / name; }
-  // Returns nullopt if there is no such file.
-  [[nodiscard]] std::optional<std::uint64_t> find_file_size(std::string_view name) const;
   // A new name in the staging directory.
   [[nodiscard]] std::filesystem::path make_staged_path() const;
   [[nodiscard]] std::optional<std::string> read_marker() const { return read_export_marker(path_); }

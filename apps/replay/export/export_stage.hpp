@@ -29,6 +29,8 @@ struct ExportOptions {
   std::function<void()> before_marker{};
   // Called in the process that runs this host's tasks, before that writes the marker.
   std::function<void(const std::string& marker)> on_marker{};
+  // Likewise, with whether another host with ranks has the same directory.
+  std::function<void(bool is_shared)> on_directory_probed{};
   EarlyExport* early_export = nullptr;  // Null on all ranks or on none.
 };
 

@@ -11,6 +11,7 @@
 #include "system/diagnostic.hpp"
 #include "system/host_error.hpp"
 #include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 #include "system/process_info.hpp"
 #include "system/random_id.hpp"
 
@@ -128,7 +129,7 @@ void HostExport::open_directory() {
       plan_.has_only_committed_files ? std::vector<std::byte>() : encode_fields(plan_.files);
   directory_.record_plan(plan_.plan_id, {reinterpret_cast<const char*>(planned_files.data()), planned_files.size()});
   staged_paths_.push_back(directory_.create_probe(get_process_token()));
-  const auto is_present = [this](const auto& entry) { return directory_.find_file_size(entry.first).has_value(); };
+  const auto is_present = [this](const auto& entry) { return path_exists(directory_.get_path(entry.first)); };
   had_all_files_ = marker.files.size() > 1 && std::ranges::all_of(marker.files, is_present);
   const bool has_equal_records = plan_.run.totals || (marker.content_hash && marker.content_hash == plan_.content_hash);
   if (marker.plan_id != plan_.plan_id || !has_equal_records) return;
@@ -278,7 +279,7 @@ void HostExport::count_own_files(std::span<const ExportedFile> files) {
   present_file_count_ = 0;
   for (std::size_t index = 0; index < files.size(); ++index) {
     if (files[index].process_token == get_process_token() &&
-        directory_.find_file_size(get_file_name(index)) == files[index].byte_count) {
+        read_file_size(directory_.get_path(get_file_name(index))) == files[index].byte_count) {
       ++present_file_count_;
     }
   }
@@ -289,8 +290,9 @@ void HostExport::count_own_files(std::span<const ExportedFile> files) {
 void HostExport::commit_marker(const std::string& marker, std::span<const ExportedFile> files) {
   std::map<std::string, const ExportedFile*> listed_files;
   for (std::size_t index = 0; index < files.size(); ++index) listed_files[get_file_name(index)] = &files[index];
+  if (options_.on_directory_probed) options_.on_directory_probed(sharing_tokens_.size() > 1);
   const auto is_missing = [&](const auto& entry) {
-    return !sharing_tokens_.contains(entry.second->process_token) && !directory_.find_file_size(entry.first);
+    return !sharing_tokens_.contains(entry.second->process_token) && !path_exists(directory_.get_path(entry.first));
   };
   bool has_lost_copies = false;
   access_directory([&] {

@@ -10,6 +10,7 @@
 #include "replay/input/input_error.hpp"
 #include "system/diagnostic.hpp"
 #include "system/io_deadline.hpp"
+#include "system/path_operations.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -28,9 +29,7 @@ FileGrid choose_grid(const ExportOptions& options) {
 }
 
 bool has_all_listed_files(const fs::path& path, const StoredMarker& marker) {
-  return std::ranges::all_of(marker.files, [&](const auto& entry) {
-    return run_file_operation("look for the files in", path, [&] { return fs::exists(path / entry.first); });
-  });
+  return std::ranges::all_of(marker.files, [&](const auto& entry) { return path_exists(path / entry.first); });
 }
 
 // Whether this host has the record of its marker's plan, or else all files of that marker.

@@ -101,7 +101,11 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
         fmt::format("warning: this host had no ranks at the job's end, so {} has no {}; use that of a host with ranks",
                     path.string(), kExportMarkerName));
   };
-  if (run_with_timeout(update_directory, io_timeout_ns_)) return;
+  access_directory(update_directory);
+}
+
+void LauncherExport::access_directory(std::function<void()> access) const {
+  if (run_with_timeout(std::move(access), io_timeout_ns_)) return;
   throw std::runtime_error(fmt::format("--export {} has blocked for {} (--io-timeout)", directory_.string(),
                                        format_duration(io_timeout_ns_)));
 }
@@ -109,6 +113,13 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
 void LauncherExport::retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const try {
   agreed.compressed_text.clear();
   complete_marker(agreed, progress);
+  if (!progress.has_own_export_directory || progress.audit_id != agreed.get_audit_id()) return;
+  access_directory([path = directory_, agreed] {
+    const ExportDirectory directory(path, agreed.export_id, agreed.job_id);
+    if (hash_marker(directory.read_marker().value_or("")) != agreed.hash) return;
+    std::filesystem::remove(directory.get_path(kExportMarkerName));
+    directory.sync();
+  });
 } catch (const std::runtime_error& error) {
   print_diagnostic(fmt::format("warning: {}", error.what()));
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -24,10 +25,14 @@ class LauncherExport {
   // in an earlier attempt or job, except beside gathered files. Throws if it has another run's export, or a marker that
   // a later job may have written, or if it fails, is full, or blocks for --io-timeout.
   void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
-  // For a host that fails for another reason. It writes no marker, and its errors are only warnings.
+  // For a host that fails for another reason. It writes no marker, and removes the job's from a directory of its own,
+  // because a marker shows that the host has its closing file. Its errors are only warnings.
   void retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const;
 
  private:
+  // `access` owns its data, because it outlives a timeout.
+  void access_directory(std::function<void()> access) const;
+
   std::filesystem::path directory_;
   std::int64_t io_timeout_ns_;
   std::optional<std::filesystem::file_time_type> initial_time_;  // Of the marker.

@@ -120,7 +120,8 @@ struct ReplayProgress {
   // Of the latest markers that this launcher's ranks may have written, as a ring.
   std::array<std::atomic<std::uint64_t>, 8> marker_hashes;
   std::atomic<std::size_t> marker_count;
-  std::atomic<std::uint64_t> audit_id;  // Of the latest export that they have completed.
+  std::atomic<bool> has_own_export_directory;  // No other host with ranks has shared it at the latest marker.
+  std::atomic<std::uint64_t> audit_id;         // Of the latest export that they have completed.
   std::atomic<std::size_t> summary_bytes;
   std::array<std::byte, kMaxSummaryBytes> summary;
   std::atomic<StatusCode> error_code;
@@ -198,6 +199,7 @@ class ReplayMonitor {
   void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
   void on_export_audited(const MarkerSummary& marker) noexcept { progress_.audit_id = marker.get_audit_id(); }
+  void on_export_directory_probed(bool is_shared) noexcept { progress_.has_own_export_directory = !is_shared; }
   void on_closing_file_failed() noexcept {
     progress_.has_closing_error = true;
     progress_.has_closing_file = false;

@@ -377,19 +377,20 @@ class ReplayWorker {
   // The marker follows the closing file, so that it shows a complete night.
   ExportSummary export_result(std::function<void()> write_closing_file) {
     const std::array<std::filesystem::path, 1> directories{config_.output_directory};
-    return export_records(communicator_,
-                          {.open_output = [&] { return SavedOutput(directories); },
-                           .directory = config_.export_directory,
-                           .content = {config_.export_format},
-                           .encoder_version = config_.encoder_version,
-                           .is_stop_requested = is_stop_requested,
-                           .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
-                           .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
-                           .attempt_number = communicator_.get_recovery_count(),
-                           .on_lost_output = std::bind_front(&ReplayWorker::request_restoration, this),
-                           .before_marker = std::move(write_closing_file),
-                           .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); },
-                           .early_export = early_export_ ? &*early_export_ : nullptr});
+    return export_records(
+        communicator_, {.open_output = [&] { return SavedOutput(directories); },
+                        .directory = config_.export_directory,
+                        .content = {config_.export_format},
+                        .encoder_version = config_.encoder_version,
+                        .is_stop_requested = is_stop_requested,
+                        .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
+                        .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
+                        .attempt_number = communicator_.get_recovery_count(),
+                        .on_lost_output = std::bind_front(&ReplayWorker::request_restoration, this),
+                        .before_marker = std::move(write_closing_file),
+                        .on_marker = [this](const std::string& marker) { monitor_.on_marker(hash_marker(marker)); },
+                        .on_directory_probed = std::bind_front(&ReplayMonitor::on_export_directory_probed, &monitor_),
+                        .early_export = early_export_ ? &*early_export_ : nullptr});
   }
 
   [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {

@@ -37,4 +37,5 @@ A task does not create a missing directory itself, although that would save the 
 
 The job still fails if no host can write the file, because the export's marker would otherwise show a night without books.
 
-**Cost.** The marker of a host that exits with 1 can now lack that host's closing file. A blocked path delays the other hosts by `--io-timeout`, and its own host twice.
+**Cost.** A host's marker can exist without its closing file until its launcher has tried again. If that fails, the launcher removes the marker, unless the
+directory is shared: the deployment guide takes it for proof of a complete night. A blocked path delays the other hosts by `--io-timeout`, and its own host twice.

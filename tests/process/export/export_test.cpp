@@ -570,6 +570,16 @@ TEST_F(RepeatedExport, AnotherRunMayUseADirectoryWhoseVisibleFilesWereRemoved) {
               split_rows(run_rankscan("records --columns all", {get_path("run-2")}).standard_output));
 }
 
+TEST_F(RepeatedExport, KeepsASymbolicLinkToAnIntactFile) {
+  ASSERT_EQ(run_night(1, "export").exit_status, 0);
+  const fs::path path = *list_data_files(get_path("export")).begin();
+  fs::rename(path, get_path("moved.csv"));
+  fs::create_symlink(get_path("moved.csv"), path);
+  const ProcessResult result = run_night(1, "export");
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(fs::is_symlink(path));
+}
+
 TEST_F(RepeatedExport, EscapesTheInvalidBytesOfAFileName) {
   const fs::path path = get_path("m\xe4rz.csv");
   std::ofstream(path) << "symbol,side,quantity,price\nA,buy,1,1\n";

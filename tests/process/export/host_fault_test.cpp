@@ -131,6 +131,16 @@ TEST_F(ExportHostFault, AClosingFileOfAnEarlierAttemptDoesNotCount) {
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("the job is complete, but"));
   expect_whole_export({0, 1});
+  EXPECT_FALSE(exists(get_path(1, "export/_export.json")));
+}
+
+TEST_F(ExportHostFault, AHostWithoutItsClosingFileKeepsASharedMarker) {
+  create_directory(get_path(0, "export"));
+  for (const int host : {1, 2}) create_directory_symlink(get_path(0, "export"), get_path(host, "export"));
+  create_symlink("/dev/full", get_path(1, "closing.csv"));
+  start_job(kHosts, kNight);
+  for (const int host : kHosts) EXPECT_EQ(wait_for_host(host).exit_status, host == 1 ? 1 : 0) << host;
+  expect_whole_export({0});
 }
 
 TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
