@@ -7,7 +7,6 @@
 #include <atomic>
 #include <cerrno>
 #include <condition_variable>
-#include <csignal>
 #include <cstdlib>
 #include <mutex>
 #include <utility>
@@ -15,6 +14,7 @@
 
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
+#include "system/small_thread.hpp"
 
 namespace rankscan {
 namespace {
@@ -30,7 +30,6 @@ constexpr std::chrono::milliseconds kMaxCheckInterval{60'000};
 constexpr std::chrono::seconds kEvictionTime{40};
 // The same if no eviction is possible. The owner of an IoThread on the same disk can report an error meanwhile.
 constexpr std::chrono::seconds kReportTime{1};
-constexpr std::size_t kMonitorStackBytes = 256 << 10U;
 
 std::atomic<nanoseconds> default_timeout = kNoIoTimeout;
 thread_local BlockedThreadPolicy thread_policy = BlockedThreadPolicy::kEndProcess;
@@ -109,23 +108,9 @@ class IoMonitor {
   explicit IoMonitor(IoMonitor* parent = nullptr) : parent_(parent) {}
 
   bool start_thread() {
-    sigset_t signals;
-    sigset_t previous_signals;
-    ::sigfillset(&signals);
-    ::pthread_sigmask(SIG_BLOCK, &signals, &previous_signals);
-    pthread_attr_t attributes;
-    ::pthread_attr_init(&attributes);
-    ::pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
-    ::pthread_attr_setstacksize(&attributes, kMonitorStackBytes);
     const auto run_monitor = [](void* monitor) -> void* { static_cast<IoMonitor*>(monitor)->run_checks(); };
-    pthread_t thread{};
-    // The program's thread-local variables may exceed that stack.
-    bool is_started = ::pthread_create(&thread, &attributes, run_monitor, this) == 0;
-    if (!is_started && ::pthread_create(&thread, nullptr, run_monitor, this) == 0)
-      is_started = ::pthread_detach(thread) == 0;
-    ::pthread_attr_destroy(&attributes);
-    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-    return is_started;
+    const std::optional<pthread_t> thread = start_small_thread(run_monitor, this);
+    return thread && ::pthread_detach(*thread) == 0;
   }
 
   [[noreturn]] void run_checks() {
