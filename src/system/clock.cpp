@@ -1,8 +1,5 @@
 #include "system/clock.hpp"
 
-#include <condition_variable>
-#include <mutex>
-
 #include "system/timespec.hpp"
 
 namespace rankscan {
@@ -17,13 +14,6 @@ namespace rankscan {
   timespec time{};
   ::clock_gettime(CLOCK_MONOTONIC_RAW, &time);
   return to_nanoseconds(time);
-}
-
-bool sleep_until(std::chrono::steady_clock::time_point time, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
-  return !stop_token.stop_requested();
 }
 
 }  // namespace rankscan
