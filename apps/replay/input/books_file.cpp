@@ -60,11 +60,12 @@ std::size_t find_column(std::string_view name) {
 // Returns the number of columns after the names if `text` begins with the header of a closing file, and otherwise 0.
 std::size_t count_closing_values(std::string_view text) {
   if (text.starts_with("account,")) text.remove_prefix(text.find(',') + 1);
-  // The first is that of the releases before 0.4.0, and the second that of 0.4.0.
-  for (const std::string& header :
-       {format_header(kSymbolColumn, kFeesColumn),
-        std::string("symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n"),
-        format_header(kSymbolColumn, kBookCountColumn)}) {
+  // The first is that of the releases before 0.4.0, and the second that of 0.4.0. A refusal of a reversal advises
+  // adding last_trade to the latter.
+  const std::string common_names = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,";
+  for (const std::string& header : {format_header(kSymbolColumn, kFeesColumn), common_names + "book_count\n",
+                                    common_names + "book_count,last_trade\n", common_names + "last_trade,book_count\n",
+                                    format_header(kSymbolColumn, kBookCountColumn)}) {
     if (text.starts_with(header)) return std::ranges::count(header, ',');
   }
   return 0;

@@ -54,12 +54,6 @@ std::uint32_t hash_final_event(const Event& event, const EventTime& time, std::s
   return std::max(1U, static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key)), seed)));
 }
 
-std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash) {
-  const EventAnnotations& annotations = batch.annotations;
-  return hash_final_event(batch.events[index], annotations.times.empty() ? EventTime() : annotations.times[index],
-                          annotations.keys.empty() ? std::string_view() : annotations.keys[index], name_hash);
-}
-
 std::uint64_t hash_keyed_trade(const Event& trade, std::string_view key) {
   if (key.empty()) return 0;
   const auto key_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key))));

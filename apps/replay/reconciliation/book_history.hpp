@@ -31,7 +31,6 @@ namespace rankscan::replay {
 // it has other values.
 [[nodiscard]] std::uint32_t hash_final_event(const Event& event, const EventTime& time, std::string_view key,
                                              std::uint64_t name_hash);
-[[nodiscard]] std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash);
 
 // The high half of BookRow::last_trade_hash.
 [[nodiscard]] inline std::uint32_t hash_trade_values(const Event& trade) noexcept {

@@ -13,13 +13,17 @@
 namespace rankscan::replay {
 
 EventSearch::EventSearch(const InputMetadata& input)
-    : book_names_(input.book_names), source_files_(input.source_files), books_(book_names_.size()) {}
+    : book_names_(input.book_names),
+      source_files_(input.source_files),
+      books_(book_names_.size()),
+      is_input_of_release_0_4_(is_of_release_0_4(input)) {}
 
 void EventSearch::add_last_events(std::uint32_t book, const BookRow& opening) {
   SearchedBook& searched = books_[book];
   searched.last_event_hash = opening.last_event_hash;
   searched.name_hash = hash_bytes(std::as_bytes(std::span(book_names_[book])));
   searched.last_time = opening.last_time;
+  searched.is_of_release_0_4 = opening.last_trade_hash == kUnknownTradeHash;
 }
 
 bool EventSearch::is_refused_settlement(const Event& event) const {
@@ -142,9 +146,19 @@ bool EventSearch::is_last_event(const EventBatch& batch, std::size_t index) cons
     return hash == static_cast<std::uint32_t>(book.last_event_hash) || hash == book.last_event_hash >> 32U;
   };
   // The earlier delivery may have had no keys. One of an earlier format version has no time for each event either.
-  return is_last(hash_final_event(batch, index, book.name_hash)) ||
-         is_last(hash_final_event(event, {}, "", book.name_hash)) ||
-         is_last(hash_final_event(event, time, "", book.name_hash));
+  const std::string_view key = batch.annotations.keys.empty() ? std::string_view() : batch.annotations.keys[index];
+  const auto is_last_at = [&](const EventTime& hashed_time) {
+    return is_last(hash_final_event(event, hashed_time, key, book.name_hash)) ||
+           is_last(hash_final_event(event, hashed_time, "", book.name_hash));
+  };
+  // Release 0.4.0 did not subtract the offset in a column's name, in its hashes and in its converted events.
+  EventTime shifted_time = time;
+  if (book.is_of_release_0_4) shifted_time.nanoseconds = get_local_ns(time);
+  if (is_input_of_release_0_4_ && time.base == TimeBase::kLocal) {
+    shifted_time.nanoseconds -= get_local_ns(book.last_time) - book.last_time.nanoseconds;
+  }
+  return is_last_at(time) || (shifted_time != time && is_last_at(shifted_time)) ||
+         is_last(hash_final_event(event, {}, "", book.name_hash));
 }
 
 }  // namespace rankscan::replay

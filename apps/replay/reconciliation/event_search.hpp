@@ -42,6 +42,7 @@ class EventSearch {
     std::uint64_t last_event_hash = 0;
     std::uint64_t name_hash = 0;
     EventTime last_time;
+    bool is_of_release_0_4 = false;  // That release may have computed last_event_hash.
     bool refuses_settlement = false;
   };
 
@@ -64,6 +65,7 @@ class EventSearch {
   std::vector<std::string> book_names_;
   std::vector<std::string> source_files_;
   std::vector<SearchedBook> books_;
+  bool is_input_of_release_0_4_;
 };
 
 }  // namespace rankscan::replay

@@ -19,6 +19,10 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr const char* kLateBatchAdvice =
+    ". After a late batch, release 0.4.0 wrote that batch's time as last_time; in that case, write the time of the "
+    "book's latest event there, and in last_position_time too if the file has the column last_trade";
+
 class OpeningChecker {
  public:
   OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema)
@@ -134,7 +138,7 @@ class OpeningChecker {
         !(has_comparable_hashes && keeps_duplicates)) {
       refuse_overlap(book, history.times.first, has_comparable_hashes);
     }
-    if (!keeps_duplicates && has_hashes && relation != TimeRelation::kLater) {
+    if (!keeps_duplicates && ((has_hashes && relation != TimeRelation::kLater) || has_local_hashes(*row, history))) {
       get_search().add_last_events(book, *row);
     }
     // Rows that state later dates are new, and need no search, which reads all events.
@@ -150,6 +154,13 @@ class OpeningChecker {
       check_amended_trades(book, amendments);
       if (!keeps_duplicates) check_repeated_reversals(book, amendments);
     }
+  }
+
+  // Release 0.4.0 hashed a time without the offset in its column's name, so check_repeated_input cannot match it. Only
+  // a search then finds a repeated event that no date of the book's times reveals.
+  [[nodiscard]] bool has_local_hashes(const BookRow& row, const BookHistory& history) const {
+    return row.last_trade_hash == kUnknownTradeHash && history_.row_times.span.first.zone_minutes != 0 &&
+           (!has_date(row.last_time) || !has_date(history.times.first) || history.reversals);
   }
 
   EventSearch& get_search() { return search_ ? *search_ : search_.emplace(input_); }
@@ -235,8 +246,9 @@ class OpeningChecker {
       refuse_row(
           amendments.last_original_source,
           fmt::format("the reversed trade of {} is not in the input, and {} has events only until {}; add the "
-                      "file with that trade, or open with the books that have it",
-                      format_time(amendments.last_original_time), describe_input_book(book), format_time(last_time)));
+                      "file with that trade, or open with the books that have it{}",
+                      format_time(amendments.last_original_time), describe_input_book(book), format_time(last_time),
+                      opening_rows_[book]->last_trade_hash == kUnknownTradeHash ? kLateBatchAdvice : ""));
     }
   }
 

@@ -264,6 +264,48 @@ TEST(SuccessiveNights, AnUnchangedFeedContinuesTheClosingFileOfAnEarlierRelease)
               is_refused_with("one currency"));
 }
 
+// Release 0.4.0 read these times as if the name of their column had no zone.
+TEST(SuccessiveNights, TheLastEventOfAnEarlierReleaseIsNotRepeatedUnderAZonedColumnName) {
+  const std::vector<std::vector<std::string>> nights{{"1,N,@13 12:00,,A,buy,10,5", "2,N,@13 11:00,,A,buy,7,5"},
+                                                     {"1,N,@13 12:00,,A,split,2,"},
+                                                     {",N,@13 12:00,,A,buy,10,5"},
+                                                     {",N,12:00:00,,A,buy,10,5"}};
+  for (const std::string name : {"Time (JST)", "Time (UTC-5)", "Time (CET)"}) {
+    Schema schema = kFileOrder;
+    schema.declare_column(name, Role::kTime);
+    const auto make_zoned_file = [&](const std::vector<std::string>& rows) {
+      std::string text = make_file(rows);
+      return text.replace(text.find("time"), 4, name);
+    };
+    for (const std::vector<std::string>& rows : nights) {
+      std::vector<BookRow> books = parse_closing_text(replay_rows("", rows, kFileOrder));
+      books.at(0).last_trade_hash = kUnknownTradeHash;
+      const std::string opening = format_books_file(books);
+      EXPECT_THAT([&] { replay_night(opening, {make_zoned_file(rows)}, schema); }, is_refused_with("already"))
+          << name << rows[0];
+      EXPECT_NO_THROW(replay_night(opening, {make_zoned_file({"3,N,@13 10:00,,A,buy,1,5"})}, schema));
+    }
+  }
+}
+
+TEST(SuccessiveNights, AClosingFileWithTheAdvisedColumnCanBeReplaced) {
+  const std::string header = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,";
+  const std::string row = "A,100,-5050,0,,2031-03-13T17:00,,0x1234567887654321,";
+  EXPECT_TRUE(is_closing_text(header + "book_count,last_trade\n" + row + "1,unknown\n"));
+  EXPECT_TRUE(is_closing_text(header + "last_trade,book_count\n" + row + "unknown,1\n"));
+}
+
+TEST(SuccessiveNights, TheReversalOfATradeBeforeALateBatchOfAnEarlierReleaseHasARemedy) {
+  const auto make_opening = [](std::string_view last_time) {
+    return fmt::format(
+        "symbol,position,last_time,last_position_time,last_event,last_trade\nA,22,{},,0x1234567887654321,unknown\n",
+        last_time);
+  };
+  const std::string reversal = "1,R,@14 10:00,@13 15:00,A,buy,16,5";
+  expect_refused_rows(make_opening("2031-03-13T05:00"), {reversal}, "After a late batch.*the book's latest event");
+  EXPECT_EQ(get_first_position(replay_rows(make_opening("2031-03-13T15:00"), {reversal})), 6);
+}
+
 TEST(SuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
   // That of release 0.4.0 for a purchase at 10:00, and possibly a settlement of its fee at 17:00.
   const std::string header = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count";
