@@ -143,20 +143,20 @@ void FileChecker::check_repeated_events(std::size_t file) {
   const std::vector<LayoutFile>& files = layout_.files;
   const FileHistory& later = histories_[file];
   if (later.event_count == 0) return;
-  for (auto [entry, end] = files_by_event_hash_.equal_range(later.event_hash); entry != end; ++entry) {
-    const FileHistory& earlier = histories_[entry->second];
-    const EventTime& earlier_time = earlier.row_times.span.first;
-    const bool has_other_keys = !earlier.has_keyless_event && !later.has_keyless_event &&
-                                files[entry->second].key_names == files[file].key_names &&
-                                (later.event_count == 1 || !earlier_time.has_value() || earlier_time.is_date());
-    if (!has_other_keys && may_be_same_time(earlier_time, later.row_times.span.first)) {
+  const EventTime& time = later.row_times.span.first;
+  const KeyKind key_names = later.has_keyless_event ? std::nullopt : KeyKind(files[file].key_names);
+  std::map<KeyKind, TimeIndex>& equal_files = files_by_event_hash_[later.event_hash];
+  for (const auto& [earlier_key_names, times] : equal_files) {
+    if (key_names && earlier_key_names == key_names) continue;
+    if (const std::optional<std::size_t> earlier_file = times.find_same_time(time, comparison_count_)) {
       throw InputError(fmt::format(
           "{} has the same events as {}, so they would be applied twice; give only one of these files, or pass "
           "--duplicates keep if both apply",
-          files[file].path, files[entry->second].path));
+          files[file].path, files[*earlier_file].path));
     }
   }
-  files_by_event_hash_.emplace(later.event_hash, file);
+  const bool has_time_of_day = later.event_count > 1 && time.has_value() && !time.is_date();
+  equal_files[has_time_of_day ? std::nullopt : key_names].add_time(time, file);
 }
 
 }  // namespace rankscan::replay

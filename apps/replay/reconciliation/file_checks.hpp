@@ -2,11 +2,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "replay/reconciliation/input_layout.hpp"
+#include "replay/reconciliation/time_index.hpp"
 
 namespace rankscan::replay {
 
@@ -58,7 +61,13 @@ class FileChecker {
   // Of the files so far, without their books.
   [[nodiscard]] InputHistory summarize_files() const;
 
+  // Of the times of files with equal events.
+  [[nodiscard]] std::uint64_t get_comparison_count() const noexcept { return comparison_count_; }
+
  private:
+  // The key columns of a file whose keys distinguish it from an equal file with those columns, or else nullopt.
+  using KeyKind = std::optional<std::vector<std::string>>;
+
   void check_direction(std::size_t file) const;
   void check_name_order(std::size_t earlier_file, std::size_t file) const;
   void check_stored_overlap(std::size_t file) const;
@@ -69,7 +78,8 @@ class FileChecker {
   std::vector<FileHistory> histories_;
   std::vector<std::size_t> nonempty_files_;
   std::vector<std::size_t> opaque_files_;  // Stored inputs that do not reveal repetitions.
-  std::unordered_multimap<std::uint64_t, std::size_t> files_by_event_hash_;
+  std::unordered_map<std::uint64_t, std::map<KeyKind, TimeIndex>> files_by_event_hash_;  // By their first times.
+  std::uint64_t comparison_count_ = 0;
 };
 
 }  // namespace rankscan::replay

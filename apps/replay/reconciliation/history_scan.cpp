@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "replay/input/input_error.hpp"
 
@@ -52,7 +53,7 @@ void BookScanner::append_range(const BookRange& range) {
     result_.end_block = range.block_index;
   } else {
     const TimeSpan stored_times = earlier.times;
-    earlier.append_range(range.book.history);
+    append_history(range.book.book, range.book.history);
     // A stored reversal looks like a trade, and may have the time of the trade that it reverses.
     if (is_stored && layout_.files.size() == 1 && earlier.reversals) earlier.times = stored_times;
   }
@@ -61,7 +62,19 @@ void BookScanner::append_range(const BookRange& range) {
 ScanResult BookScanner::finish_scan() {
   const std::size_t block = result_.end_block;
   begin_files(block < layout_.blocks.size() ? layout_.blocks[block].file_index + 1 : layout_.files.size());
+  for (const auto& [book, reversals] : booked_reversals_) {
+    modify_history(book).amendments.front().add_booked_reversals(reversals);
+  }
   return std::move(result_);
+}
+
+void BookScanner::append_history(std::uint32_t book, const BookHistory& later) {
+  BookHistory& history = result_.books[book / partition_.count].history;
+  history.append_range(later);
+  if (history.amendments.empty()) return;
+  for (const BookedReversal& reversal : std::exchange(history.amendments.front().booked_reversals, {})) {
+    booked_reversals_[book].push_back(reversal);
+  }
 }
 
 BookHistory& BookScanner::modify_history(std::uint32_t book) {
@@ -107,7 +120,7 @@ void BookScanner::append_stored_history(std::size_t file_index, const InputHisto
     } else {
       // Its rows follow, and add their times in order. Those of an earlier release have none.
       if (stored.has_declared_columns && !history.reversals) history.times = {};
-      earlier.append_range(history);
+      append_history(book, history);
     }
   }
 }

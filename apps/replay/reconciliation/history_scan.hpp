@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <set>
 #include <span>
 #include <tuple>
@@ -61,6 +62,7 @@ class BookScanner {
 
  private:
   BookHistory& modify_history(std::uint32_t book);
+  void append_history(std::uint32_t book, const BookHistory& later);
   void begin_files(std::size_t file_count);
   void append_stored_history(std::size_t file_index, const InputHistory& stored);
 
@@ -71,6 +73,8 @@ class BookScanner {
   std::size_t begun_file_count_ = 0;
   ScanResult result_;                          // Book b is at b / partition_.count.
   std::set<BookHistory*> modified_histories_;  // Those of result_ that the next file must reset.
+  // By book. The histories get them at the end, because each addition may move all earlier ones.
+  std::map<std::uint32_t, std::vector<BookedReversal>> booked_reversals_;
 };
 
 // Checks the complete files whose blocks are before `end_block`, and returns their summary.
