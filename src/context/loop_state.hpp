@@ -13,6 +13,7 @@
 #include "context/directory_keys.hpp"
 #include "context/loop_reporter.hpp"
 #include "context/position_tracker.hpp"
+#include "context/process_history.hpp"
 #include "context/relocation.hpp"
 #include "rankscan/status.hpp"
 
@@ -41,7 +42,8 @@ struct ConnectionHistory {
   std::shared_ptr<void> task_logs{};     // The logs of stage/task_log.hpp, or null.
   // For each stage that has returned, by its key and position: the recovery count at that time.
   std::map<std::uint64_t, std::uint64_t> returned_stages{};
-  std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
+  std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();     // Subgroups share the job's.
+  std::shared_ptr<ProcessHistory> process_history = std::make_shared<ProcessHistory>();  // Likewise.
 };
 
 struct LoopState {

@@ -44,11 +44,15 @@ class SetRegistry {
   // The other methods refer to this job, and to the hosts that have its ranks.
   virtual void select_job(std::uint64_t job_id, std::uint64_t host_set_id) = 0;
   // Replaces the entry with `set_id`, and removes others with the same key and directory. It does nothing for a removed
-  // `set_id`, nor for an unshared set whose origin the directory already has. It may wait 1 s for the disk.
+  // `set_id`. An unshared set whose origin the directory already has only updates that entry. It may wait 1 s for the
+  // disk.
   virtual void add_set(std::uint64_t set_id, const RegisteredSet& set) = 0;
   // It does not wait for the disk.
   virtual void remove_sets(const std::function<bool(std::uint64_t set_id, const RegisteredSet&)>& is_selected) = 0;
+  // This host has had no ranks, or some rank has run on another host than its first. It does not wait for the disk.
+  virtual void record_moved_ranks() = 0;
 
+  [[nodiscard]] virtual bool have_ranks_moved() = 0;
   [[nodiscard]] virtual RegisteredSets list_sets() = 0;
   [[nodiscard]] virtual RegistrySummary summarize_sets() = 0;
   [[nodiscard]] virtual bool is_removed(std::uint64_t set_id) = 0;

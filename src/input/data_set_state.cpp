@@ -68,7 +68,12 @@ void DataSetState::set_record(std::shared_ptr<const SetRecord> record, bool is_r
   select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
-  if (options_.is_durable && !is_received) history_->add_set(files_->get_path(), origin_id_);
+  if (options_.is_durable && !is_received) {
+    history_->add_set(files_->get_path(), origin_id_);
+    // This record may be replaced or removed before an absent host returns with one of those.
+    for (const std::uint64_t origin_id : record_->replaced_origin_ids)
+      history_->add_replacement(files_->get_path(), origin_id);
+  }
   files_->set_damage_handler([weak_repair = std::weak_ptr(repair_), remote = remote_, record = record_,
                               options = make_store_options({})](const std::shared_ptr<SetFiles>& files,
                                                                 const std::string& stem) {
@@ -124,6 +129,13 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
     if (const std::optional<storage::FileStatus> status = directory.read_status(""))
       report.directory_inode = status->inode;
     return report;
+  });
+}
+
+std::future<bool> DataSetState::start_verification(const detail::HostResources& resources) {
+  return get_worker(resources).submit_job([files = files_](const storage::Directory& directory) {
+    files->forget_verification();
+    return files->verify_files(directory, [](const std::string& /*stem*/) { return true; });
   });
 }
 

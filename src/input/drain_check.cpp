@@ -25,6 +25,7 @@ bool needs_draining_hosts(const DataSetState& set) {
   const SetPlacement& placement = *placement_owner;
   PartitionSet draining;
   PartitionSet remaining;
+  bool has_empty_draining_host = false;
   for (std::size_t host = 0; host < placement.copies.size(); ++host) {
     const HostCopies& copies = placement.copies[host];
     const bool is_draining = placement.layout->leaders[host].is_draining;
@@ -32,8 +33,26 @@ bool needs_draining_hosts(const DataSetState& set) {
     const bool has_error = !copies.has_read_all_files || !copies.damaged.get_ranges().empty();
     if (is_draining && (copies.server.address.port == 0 || (has_error && !set.get_options().is_recomputable)))
       draining.insert({0, set.get_record()->definition.partition_count});
+    has_empty_draining_host |= is_draining && copies.held.get_ranges().empty();
+  }
+  // An unmounted directory looks empty. A set of which no host has anything has been deleted.
+  if (has_empty_draining_host && !remaining.get_ranges().empty() && !set.get_options().is_recomputable) {
+    draining.insert({0, set.get_record()->definition.partition_count});
   }
   return !subtract_partitions(draining, remaining).get_ranges().empty();
+}
+
+// Collective. Waits until each leader's `jobs` have ended, or until `end_time`.
+void wait_for_jobs(const LeaderContext& context, const std::vector<std::future<bool>>& jobs, Nanoseconds end_time) {
+  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
+    const auto deadline = std::chrono::steady_clock::now() + kLeaderPollInterval;
+    const bool is_finished = std::ranges::all_of(jobs, [&](const std::future<bool>& job) {
+      return !job.valid() || job.wait_until(deadline) == std::future_status::ready;
+    });
+    return is_finished || context.rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
+               ? std::optional(true)
+               : std::nullopt;
+  });
 }
 
 // Waits until the remaining hosts have stored their copies or have failed, or until `end_time`.
@@ -44,15 +63,18 @@ void restore_copies(const LeaderContext& context, const SetList& sets, std::size
     restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count),
                                                   /*skips_hosts_without_set=*/true));
   }
-  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
-    const auto deadline = std::chrono::steady_clock::now() + kLeaderPollInterval;
-    const bool is_finished = std::ranges::all_of(restorations, [&](const std::future<bool>& restoration) {
-      return !restoration.valid() || restoration.wait_until(deadline) == std::future_status::ready;
-    });
-    return is_finished || context.rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
-               ? std::optional(true)
-               : std::nullopt;
-  });
+  wait_for_jobs(context, restorations, end_time);
+}
+
+// A new copy is read back, but a set that keeps only one host gets none. Returns true if this host has such a set.
+bool is_last_host(const DataSetState& set) {
+  const std::shared_ptr<const SetPlacement> placement = set.get_remote()->get_placement();
+  for (std::size_t host = 0; host < placement->copies.size(); ++host) {
+    const bool remains =
+        !placement->layout->leaders[host].is_draining && placement->copies[host].server.address.port != 0;
+    if (remains != (host == placement->layout->own_index)) return false;
+  }
+  return !set.get_options().is_recomputable;
 }
 
 class DrainCheck {
@@ -112,7 +134,7 @@ class DrainCheck {
         print_diagnostic("warning: a draining host may have the only copy of a data set, and cannot read its record");
         return encode_fields(false);
       }
-      sets_ = network_->open_known_sets(/*includes_received=*/true);
+      sets_ = network_->open_known_sets();
       if (!locate_only_copies(context)) return encode_fields(true);
       publish_state(ReleaseState::kPending);
       restore_copies(context, sets_, 1, kNever);
@@ -126,9 +148,22 @@ class DrainCheck {
     return decode_message<bool>(network_->run_function(rounds_, hand_over, {}));
   }
 
+  // The restoration then replaces the damaged pieces, while the draining hosts still have them.
+  void verify_last_copies(const LeaderContext& context, Nanoseconds end_time) {
+    std::vector<std::future<bool>> verifications;
+    for (const std::shared_ptr<DataSetState>& set : sets_) {
+      if (is_last_host(*set)) verifications.push_back(set->start_verification(context.layout->own_host.resources));
+    }
+    if (!context.group.is_true_anywhere(!verifications.empty())) return;
+    wait_for_jobs(context, verifications, end_time);
+    if (!context.group.is_true_anywhere(get_monotonic_time() >= end_time)) network_->locate_copies(context, sets_);
+  }
+
   void replace_other_copies() {
     const auto replace_copies = [this](const LeaderContext& context) {
-      restore_copies(context, sets_, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
+      const Nanoseconds end_time = get_monotonic_time() + kMaxFurtherCopyTimeNs;
+      verify_last_copies(context, end_time);
+      restore_copies(context, sets_, SIZE_MAX, end_time);
       return std::vector<std::byte>();
     };
     network_->run_function(rounds_, replace_copies, {});

@@ -7,15 +7,21 @@
 #include "system/diagnostic.hpp"
 
 namespace rankscan::input {
-namespace {
 
 struct SetSummary {
   std::uint64_t set_id = 0;
   bool is_received = false;
+  bool has_directory = false;
+  std::uint64_t key = 0;
+  std::uint64_t origin_id = 0;
   std::optional<std::uint16_t> min_copy_count{};  // For the current hosts.
 
-  static auto get_fields(auto& self) { return std::tie(self.set_id, self.is_received, self.min_copy_count); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.set_id, self.is_received, self.has_directory, self.key, self.origin_id, self.min_copy_count);
+  }
 };
+
+namespace {
 
 // What all leaders together know of one set.
 struct MergedSummary {
@@ -70,6 +76,14 @@ bool is_below(const std::filesystem::path& path, const std::filesystem::path& di
   return !relative_path.empty() && *relative_path.begin() != "..";
 }
 
+void add_host_directories(const DataSetState& set, std::map<int, std::string>& directories) {
+  const std::shared_ptr<const SetPlacement> placement = set.get_remote()->get_placement();
+  for (std::size_t host_index = 0; placement && host_index < placement->copies.size(); ++host_index) {
+    const std::string& path = placement->copies[host_index].directory;
+    if (!path.empty()) directories[placement->layout->leaders.at(host_index).host_id] = path;
+  }
+}
+
 // Of the commit record of a registered set.
 struct RecordRead {
   SetOptions options;
@@ -93,16 +107,13 @@ RegisteredSet make_registered_set(const SetOptions& options, const SetRecord& re
 
 void DurableSets::add_set(const DataSetState& set, std::shared_ptr<const SetRecord> record) {
   Entry added{set.get_options(), std::move(record), set.get_removal_flag()};
-  if (const std::shared_ptr<const SetPlacement> placement = set.get_remote()->get_placement()) {
-    for (std::size_t host_index = 0; host_index < placement->copies.size(); ++host_index) {
-      const std::string& path = placement->copies[host_index].directory;
-      if (!path.empty()) added.host_directories[placement->layout->leaders.at(host_index).host_id] = path;
-    }
-  }
+  add_host_directories(set, added.host_directories);
   forget_sets_if([&](const Entry& entry) {
-    if (!is_same_set(entry.options, added.options)) return false;
-    added.host_directories.insert(entry.host_directories.begin(), entry.host_directories.end());
-    return true;
+    if (is_same_set(entry.options, added.options)) {
+      added.host_directories.insert(entry.host_directories.begin(), entry.host_directories.end());
+      return true;
+    }
+    return entry.options.directories == added.options.directories && is_replaced_by(*entry.record, *added.record);
   });
   const std::uint64_t set_id = added.options.set_id;
   forgotten_ids_.erase(set_id);
@@ -130,19 +141,22 @@ void DurableSets::forget_sets_if(const std::function<bool(const Entry&)>& is_sel
   });
 }
 
-void DurableSets::record_copies(std::uint64_t set_id, const DataSetCopies& copies) {
-  if (const auto entry = entries_.find(set_id); entry != entries_.end()) entry->second.copies = copies;
+void DurableSets::record_copies(const DataSetState& set, const DataSetCopies& copies) {
+  const auto entry = entries_.find(set.get_options().set_id);
+  if (entry == entries_.end()) return;
+  entry->second.copies = copies;
+  add_host_directories(set, entry->second.host_directories);
 }
 
 std::vector<std::uint64_t> DurableSets::load_sets(const LeaderContext& context, SetRegistry* registry) {
   forget_removed_sets();
   // An outdated entry would hide the set that has replaced it.
-  forget_sets_if([&](const Entry& entry) {
-    return entry.is_received() && registry != nullptr && registry->is_removed(entry.options.set_id);
-  });
+  forget_sets_if([&](const Entry& entry) { return registry != nullptr && registry->is_removed(entry.options.set_id); });
   std::vector<RecordRead> reads;
   for (const auto& [set_id, set] : registry != nullptr ? registry->list_sets() : RegisteredSets()) {
-    if (set.directory.empty() || entries_.contains(set_id) || forgotten_ids_.contains(set_id)) continue;
+    const auto entry = entries_.find(set_id);
+    const bool has_directory = entry != entries_.end() && !entry->second.options.directories.empty();
+    if (set.directory.empty() || has_directory || forgotten_ids_.contains(set_id)) continue;
     const std::chrono::nanoseconds io_timeout(set.io_timeout_ns);
     auto worker = std::make_unique<DirectoryWorker>(set.directory, io_timeout, context.layout->own_host.resources);
     std::future<std::vector<SetRecord>> result = worker->submit_job(&read_set_records);
@@ -176,10 +190,13 @@ void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_se
   forget_removed_sets();
   std::vector<SetSummary> own_summaries;
   for (const auto& [set_id, entry] : entries_) {
-    SetSummary& summary = own_summaries.emplace_back(SetSummary{set_id, entry.is_received()});
+    SetSummary& summary = own_summaries.emplace_back(SetSummary{
+        set_id, entry.is_received(), !entry.options.directories.empty(), entry.options.key, entry.record->origin_id});
     if (entry.copies.host_set_id == host_set_id) summary.min_copy_count = entry.copies.min_copy_count;
   }
-  std::map<std::uint64_t, MergedSummary> sets = merge_summaries(context.group.gather_values(own_summaries));
+  const std::vector<std::vector<SetSummary>> summaries = context.group.gather_values(own_summaries);
+  std::map<std::uint64_t, MergedSummary> sets = merge_summaries(summaries);
+  for (const std::uint64_t set_id : unify_set_ids(summaries)) sets.erase(set_id);
 
   std::vector<std::uint64_t> own_obsolete_ids;
   for (const auto& [set_id, merged] : sets) {
@@ -195,8 +212,7 @@ void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_se
   }
 
   for (const auto& [set_id, merged] : sets) {
-    if (merged.leader_count < context.layout->leaders.size())
-      transfer_set(context, set_id, merged.source_index, registered_sets);
+    if (merged.leader_count < context.layout->leaders.size()) transfer_set(context, set_id, merged.source_index);
     const auto entry = entries_.find(set_id);
     if (entry != entries_.end() && entry->second.is_received() && merged.min_copy_count) {
       entry->second.copies = {host_set_id, *merged.min_copy_count};
@@ -207,12 +223,48 @@ void DurableSets::share_sets(const LeaderContext& context, std::uint64_t host_se
       [this](std::uint64_t set_id, const RegisteredSet& /*set*/) { return forgotten_ids_.contains(set_id); });
   for (const auto& [set_id, entry] : entries_) {
     const std::uint16_t copy_count = entry.copies.host_set_id == host_set_id ? entry.copies.min_copy_count : 0;
-    registry->add_set(set_id, make_registered_set(entry.options, *entry.record, /*is_shared=*/true, copy_count));
+    RegisteredSet set = make_registered_set(entry.options, *entry.record, /*is_shared=*/true, copy_count);
+    // The record may be readable again later.
+    if (set.directory.empty() && registered_sets.contains(set_id)) set.directory = registered_sets.at(set_id).directory;
+    registry->add_set(set_id, set);
   }
 }
 
-void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index,
-                               const RegisteredSets& registered_sets) {
+std::vector<std::uint64_t> DurableSets::unify_set_ids(std::span<const std::vector<SetSummary>> summaries) {
+  struct Aliases {
+    std::set<std::uint64_t> set_ids;
+    std::set<std::uint64_t> handle_ids;
+    std::size_t host_count = 0;  // Up to the last host that has a directory for one of the ids.
+    bool has_two_on_one_host = false;
+  };
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Aliases> sets;  // By key and origin.
+  for (std::size_t host = 0; host < summaries.size(); ++host) {
+    for (const SetSummary& summary : summaries[host]) {
+      Aliases& aliases = sets[{summary.key, summary.origin_id}];
+      aliases.set_ids.insert(summary.set_id);
+      if (!summary.is_received) aliases.handle_ids.insert(summary.set_id);
+      if (summary.has_directory) aliases.has_two_on_one_host |= std::exchange(aliases.host_count, host + 1) == host + 1;
+    }
+  }
+  std::vector<std::uint64_t> other_ids;
+  for (const auto& [name, aliases] : sets) {
+    // The program has then opened two copies of the set's directory.
+    if (aliases.has_two_on_one_host || aliases.handle_ids.size() > 1) continue;
+    const std::uint64_t set_id = *(aliases.handle_ids.empty() ? aliases.set_ids : aliases.handle_ids).begin();
+    for (const std::uint64_t other_id : aliases.set_ids) {
+      if (other_id == set_id) continue;
+      other_ids.push_back(other_id);
+      if (auto entry = entries_.extract(other_id)) {
+        entry.key() = entry.mapped().options.set_id = set_id;
+        if (!entry.mapped().options.directories.empty()) entries_.erase(set_id);
+        entries_.insert(std::move(entry));
+      }
+    }
+  }
+  return other_ids;
+}
+
+void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index) {
   const HostLayout& layout = *context.layout;
   SetMessage message;
   if (source_index == layout.own_index) {
@@ -224,22 +276,24 @@ void DurableSets::transfer_set(const LeaderContext& context, std::uint64_t set_i
   Entry received{
       {{}, message.key, set_id, true, message.is_recomputable, std::chrono::nanoseconds(message.io_timeout_ns)},
       std::make_shared<const SetRecord>(std::move(message.record))};
-  // The path of another host is never used, because the program may give each host its own.
+  // This host has no commit record, so it may be another machine than its predecessor. The program may give each its
+  // own path.
+  const bool has_common_path =
+      message.directories.size() > 1 && std::ranges::count(message.directories, message.directories.front().path,
+                                                           &HostDirectory::path) == std::ssize(message.directories);
   for (const auto& [host_id, path] : message.directories) {
     received.host_directories[host_id] = path;
-    if (host_id == layout.leaders[layout.own_index].host_id) received.options.directories.emplace_back(path);
-  }
-  for (const auto& [other_id, set] : registered_sets) {
-    const bool has_path = set.origin_id == received.record->origin_id && !set.directory.empty();
-    if (has_path && (other_id == set_id || received.options.directories.empty()))
-      received.options.directories = {set.directory};
+    if (has_common_path && host_id == layout.leaders[layout.own_index].host_id)
+      received.options.directories.emplace_back(path);
   }
   add_received_set(std::move(received));
 }
 
 void DurableSets::add_received_set(Entry received) {
   const std::uint64_t set_id = received.options.set_id;
-  const auto is_duplicate = [&](const auto& entry) { return is_same_set(entry.second.options, received.options); };
+  const auto is_duplicate = [&](const auto& entry) {
+    return !entry.second.options.directories.empty() && is_same_set(entry.second.options, received.options);
+  };
   if (!forgotten_ids_.contains(set_id) && std::ranges::none_of(entries_, is_duplicate)) {
     entries_[set_id] = std::move(received);
   }

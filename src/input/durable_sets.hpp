@@ -14,6 +14,8 @@ namespace rankscan::input {
 [[nodiscard]] RegisteredSet make_registered_set(const SetOptions& options, const SetRecord& record, bool is_shared,
                                                 std::uint16_t min_copy_count);
 
+struct SetSummary;
+
 // A process that continues at a mark has no handle of the earlier sets, nor has the job's communicator one of its
 // subgroups' sets. A leader receives those from the other leaders or from its host's `registry`, which may be null.
 class DurableSets {
@@ -28,13 +30,13 @@ class DurableSets {
     [[nodiscard]] bool is_received() const noexcept { return is_removed == nullptr; }
   };
 
-  // It replaces an earlier handle of the same set.
+  // It replaces an earlier handle of the same set, and the sets that `record` replaces.
   void add_set(const DataSetState& set, std::shared_ptr<const SetRecord> record);
   // Those below `directory`.
   void forget_sets(const std::filesystem::path& directory, SetRegistry* registry);
   void forget_removed_sets();
-  // Does nothing for an unknown `set_id`.
-  void record_copies(std::uint64_t set_id, const DataSetCopies& copies);
+  // `set` has a current placement. Does nothing if it is unknown.
+  void record_copies(const DataSetState& set, const DataSetCopies& copies);
   // By set id.
   [[nodiscard]] const std::map<std::uint64_t, Entry>& get_entries() const noexcept { return entries_; }
 
@@ -48,9 +50,11 @@ class DurableSets {
  private:
   void forget_sets_if(const std::function<bool(const Entry&)>& is_selected);
   // Collective. The leader with `source_index` has the set.
-  void transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index,
-                    const RegisteredSets& registered_sets);
-  // Does nothing if the set is known or forgotten.
+  void transfer_set(const LeaderContext& context, std::uint64_t set_id, std::size_t source_index);
+  // The hosts of a subgroup keep a set's first id, and a host that later gets its ranks has another. Gives each such
+  // set one id, and returns the others.
+  std::vector<std::uint64_t> unify_set_ids(std::span<const std::vector<SetSummary>> summaries);
+  // Does nothing if the set is forgotten, or known with a directory.
   void add_received_set(Entry received);
 
   std::map<std::uint64_t, Entry> entries_;

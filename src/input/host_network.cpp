@@ -112,7 +112,10 @@ struct HostNetwork::RunResult {
 void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) {
   sets_.push_back(set);
   apply_received_placement(*set);
-  if (set->get_options().is_durable) remember_set(*set, set->get_record());
+  if (set->get_options().is_durable) {
+    remember_set(*set, set->get_record());
+    process_history_->add_origin(set->get_origin_id());
+  }
   if (!set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
   if (election_.layout && election_.layout->is_leader) publish_copies(record_copies(list_sets()));
 }
@@ -121,13 +124,20 @@ void HostNetwork::set_communicator(const detail::LoopState& state) {
   if (reporter_ == state.reporter) return;
   reporter_ = state.reporter;
   set_registry_ = state.set_registry;
+  is_subgroup_ = state.is_subgroup;
+  process_history_ = state.history->process_history;
   if (set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
-std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets(bool includes_received) {
+bool HostNetwork::has_known_sets() {
+  return !list_sets().empty() || !durable_sets_.get_entries().empty() ||
+         (!is_subgroup_ && set_registry_ && set_registry_->summarize_sets().has_sets);
+}
+
+std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets() {
   std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
   for (const auto& [set_id, durable_set] : durable_sets_.get_entries()) {
-    if (durable_set.options.directories.empty() || (durable_set.is_received() && !includes_received)) continue;
+    if (durable_set.options.directories.empty()) continue;
     if (std::ranges::any_of(sets, [id = set_id](const auto& set) { return set->get_options().set_id == id; })) continue;
     sets.push_back(std::make_shared<DataSetState>(durable_set.options, shared_from_this()));
     sets.back()->set_record(durable_set.record, durable_set.is_received());
@@ -153,6 +163,11 @@ std::vector<std::uint64_t> HostNetwork::list_origin_ids() {
 }
 
 ServerAddress HostNetwork::serve_set(DataSetState& set, const HostLayout& layout) {
+  // The stage of `set` may replace or remove the files of that directory.
+  for (const std::shared_ptr<DataSetState>& closed_set : closed_sets_) {
+    if (closed_set->get_files()->get_path() == set.get_files()->get_path())
+      closed_set->get_remote()->outdate_placement();
+  }
   if (layout.leaders.size() == 1) return {};
   server_->add_set(set.get_options().set_id, set.get_files());
   set.keep_server(server_);
@@ -209,6 +224,7 @@ void HostNetwork::begin_epoch(HostRounds& rounds) {
   const std::uint64_t host_set_id = detail::get_loop_state(rounds.get_communicator()).host_set_id;
   if (std::exchange(host_set_id_, host_set_id) != host_set_id) handed_over_host_count_ = 0;
   received_placements_.clear();
+  closed_sets_.clear();
   std::array has_request{0};
   for (const std::shared_ptr<DataSetState>& set : list_sets()) {
     set->get_remote()->outdate_placement();
@@ -305,13 +321,19 @@ void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_
 
 void HostNetwork::locate_sets(const LeaderContext& context) {
   if (!std::exchange(needs_location_, false)) return;
-  // This leader would not serve a received set for the rest of the epoch, so the placements must not list its copies.
-  const std::vector<std::shared_ptr<DataSetState>> sets = open_known_sets(/*includes_received=*/false);
+  if (election_.has_sets && !is_subgroup_) share_registered_sets(context);
+  const std::vector<std::shared_ptr<DataSetState>> open_sets = list_sets();
+  const std::vector<std::shared_ptr<DataSetState>> sets = open_known_sets();
   for (const std::uint64_t set_id : locate_copies(context, sets)) recompute_set(context, set_id);
   const std::uint16_t min_count = record_copies(sets);
   if (election_.has_sets) share_sets(context);
   if (set_signal_ || has_known_sets()) publish_copies(min_count);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
+  for (const std::shared_ptr<DataSetState>& set : std::span(sets).subspan(open_sets.size())) {
+    if (!durable_sets_.get_entries().contains(set->get_options().set_id)) continue;
+    closed_sets_.push_back(set);
+    set->start_restoration(set->get_record()->copy_count, /*skips_hosts_without_set=*/true);
+  }
 }
 
 void HostNetwork::register_set(const LeaderContext& context, const DataSetState& set, const SetRecord& record) const {
@@ -319,6 +341,14 @@ void HostNetwork::register_set(const LeaderContext& context, const DataSetState&
   set_registry_->add_set(
       set.get_options().set_id,
       make_registered_set(set.get_options(), record, !context.layout->is_subgroup, count_min_copies(set, record)));
+  set_registry_->remove_sets([&](std::uint64_t /*set_id*/, const RegisteredSet& other) {
+    return other.directory == set.get_files()->get_path() &&
+           std::ranges::count(record.replaced_origin_ids, other.origin_id) != 0;
+  });
+}
+
+bool HostNetwork::may_have_missed_replacement(std::uint64_t origin_id) const {
+  return set_registry_ && set_registry_->have_ranks_moved() && !process_history_->has_seen_calls_since(origin_id);
 }
 
 void HostNetwork::share_sets(const LeaderContext& context) {
@@ -337,7 +367,7 @@ std::uint16_t HostNetwork::record_copies(std::span<const std::shared_ptr<DataSet
   for (const std::shared_ptr<DataSetState>& set : located_sets) {
     const std::uint16_t copy_count = count_min_copies(*set, *set->get_record());
     min_count = std::min(min_count, copy_count);
-    durable_sets_.record_copies(set->get_options().set_id, {host_set_id_, copy_count});
+    durable_sets_.record_copies(*set, {host_set_id_, copy_count});
   }
   return min_count;
 }

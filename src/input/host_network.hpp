@@ -43,9 +43,10 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   void forget_sets(const std::filesystem::path& directory) {
     durable_sets_.forget_sets(directory, may_lead() ? set_registry_.get() : nullptr);
   }
-  [[nodiscard]] bool has_known_sets() { return !list_sets().empty() || !durable_sets_.get_entries().empty(); }
+  // For the job's communicator, also those that only this host's SetRegistry has.
+  [[nodiscard]] bool has_known_sets();
   // The open sets, and a new state for each remembered one that is not open.
-  [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets(bool includes_received);
+  [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> open_known_sets();
 
   // Collective: a run, after an election if the epoch is new. `function` must call locate_sets() before it reads a set,
   // and before it returns. Its backups go to the deputy's `on_backup`.
@@ -80,6 +81,8 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
     share_sets(context);
     return std::ranges::all_of(unread_ids, [&](std::uint64_t id) { return durable_sets_.get_entries().contains(id); });
   }
+  // Whether this process's rank may have replaced that set while it ran on another host.
+  [[nodiscard]] bool may_have_missed_replacement(std::uint64_t origin_id) const;
   // Collective: each leader receives the durable sets that only others know.
   void share_sets(const LeaderContext& context);
   // Collective: sets the placement of `sets`. Returns the ids of the recomputable ones that lack a partition.
@@ -119,9 +122,13 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   std::optional<KeepaliveSender> keepalive_sender_;  // On a leader, for the hosts of the latest election.
   std::vector<std::weak_ptr<DataSetState>> sets_;    // In the order of their commits.
   DurableSets durable_sets_;
+  // On a leader: those that had no handle when this epoch located them. It serves them, and replaces their copies.
+  std::vector<std::shared_ptr<DataSetState>> closed_sets_;
   AwaitedRead awaited_read_;
   std::shared_ptr<LoopReporter> reporter_;
   std::shared_ptr<SetRegistry> set_registry_;  // It may be null.
+  std::shared_ptr<detail::ProcessHistory> process_history_;
+  bool is_subgroup_ = false;
   int output_copy_count_ = 0;
   int handed_over_host_count_ = 0;              // Since the hosts have last changed.
   std::optional<ScopedLoopSignal> set_signal_;  // LoopSignal::kHasDataSets.

@@ -77,6 +77,11 @@ bool SetFiles::verify_files(const storage::Directory& directory,
   return is_intact;
 }
 
+void SetFiles::forget_verification() {
+  const std::scoped_lock lock(mutex_);
+  verified_bytes_.clear();
+}
+
 void SetFiles::set_damage_handler(DamageHandler handler) {
   const std::scoped_lock lock(mutex_);
   damage_handler_ = std::move(handler);

@@ -38,6 +38,8 @@ class SetFiles : public std::enable_shared_from_this<SetFiles> {
   // damaged ones. Returns false if there are any. The store may append to them meanwhile.
   bool verify_files(const storage::Directory& directory,
                     const std::function<bool(const std::string& stem)>& is_selected);
+  // The next verify_files then reads everything again.
+  void forget_verification();
   void set_damage_handler(DamageHandler handler);
   // Warns of the fault of `state`, and passes each of its damaged files to the handler, once in this process.
   void report_faults(const PieceReadState& state);

@@ -52,6 +52,11 @@ void SetHistory::add_set(const std::string& path, std::uint64_t origin_id) {
   entries_[{path, origin_id}] = {SetStatus::kStored};
 }
 
+void SetHistory::add_replacement(const std::string& path, std::uint64_t replaced_origin_id) {
+  const std::scoped_lock lock(mutex_);
+  entries_[{path, replaced_origin_id}].status = SetStatus::kRemoved;
+}
+
 void SetHistory::add_removal(const std::string& path, std::uint64_t origin_id, const std::shared_future<void>& removal,
                              std::chrono::nanoseconds io_timeout) {
   if (removal.valid()) running_removals.add_removal(removal, io_timeout);

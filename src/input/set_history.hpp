@@ -19,6 +19,7 @@ class SetHistory {
  public:
   // Also for a removed set, which a program that returns to a mark writes again.
   void add_set(const std::string& path, std::uint64_t origin_id);
+  void add_replacement(const std::string& path, std::uint64_t replaced_origin_id);
   // `removal` is invalid if another process removes the files. Otherwise this one waits for it before it exits, up to
   // `io_timeout` from now.
   void add_removal(const std::string& path, std::uint64_t origin_id, const std::shared_future<void>& removal,

@@ -23,6 +23,9 @@ constexpr std::chrono::seconds kMaxWriteWaitTime{1};
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::uint64_t kMaxChangeBytes = 8192;  // Twice PATH_MAX.
 
+// No set has this id. Its removal records that ranks have moved.
+constexpr std::uint64_t kMovedRanksId = 0;
+
 struct ChangeHeader {
   std::uint64_t byte_count = 0;
   std::uint64_t checksum = 0;
@@ -146,19 +149,24 @@ void SharedSetRegistry::select_job(std::uint64_t job_id, std::uint64_t host_set_
   summary_.reset();
 }
 
-void SharedSetRegistry::add_set(std::uint64_t set_id, const RegisteredSet& set) {
+void SharedSetRegistry::add_set(std::uint64_t set_id, const RegisteredSet& new_set) {
+  RegisteredSet set = new_set;
   const auto is_replaced = [&](std::uint64_t other_id, const RegisteredSet& other) {
     return other_id != set_id && other.key == set.key && !set.directory.empty() && other.directory == set.directory;
   };
   std::unique_lock lock(mutex_);
   apply_new_changes();
   // A subgroup that opens a set must not give it another id than the hosts outside the subgroup have.
-  const bool is_reopened = !set.is_shared && std::ranges::any_of(sets_, [&](const auto& entry) {
+  const auto reopened = std::ranges::find_if(sets_, [&](const auto& entry) {
     return is_replaced(entry.first, entry.second) && entry.second.origin_id == set.origin_id;
   });
+  if (!set.is_shared && reopened != sets_.end()) {
+    set_id = reopened->first;
+    set.is_shared = reopened->second.is_shared;
+  }
   const auto entry = sets_.find(set_id);
   const bool is_new = entry == sets_.end();
-  if (is_reopened || removed_ids_.contains(set_id) || (!is_new && entry->second == set)) return;
+  if (removed_ids_.contains(set_id) || (!is_new && entry->second == set)) return;
   // A copy count does not apply to the next launcher.
   const bool is_durable =
       is_new || entry->second.directory != set.directory || entry->second.is_shared != set.is_shared;
@@ -181,6 +189,16 @@ void SharedSetRegistry::remove_sets(
     print_diagnostic(fmt::format("warning: {}", error.what()));
   }
 }
+
+void SharedSetRegistry::record_moved_ranks() try {
+  if (have_ranks_moved()) return;
+  const std::scoped_lock lock(mutex_);
+  append_change({job_id_, 0, kMovedRanksId}, /*is_durable=*/true, /*should_wait=*/false);
+} catch (const std::system_error& error) {
+  print_diagnostic(fmt::format("warning: {}", error.what()));
+}
+
+bool SharedSetRegistry::have_ranks_moved() { return is_removed(kMovedRanksId); }
 
 RegisteredSets SharedSetRegistry::list_sets() {
   const std::scoped_lock lock(mutex_);

@@ -27,6 +27,8 @@ class SharedSetRegistry final : public SetRegistry {
   void select_job(std::uint64_t job_id, std::uint64_t host_set_id) override;
   void add_set(std::uint64_t set_id, const RegisteredSet& set) override;
   void remove_sets(const std::function<bool(std::uint64_t set_id, const RegisteredSet&)>& is_selected) override;
+  void record_moved_ranks() override;
+  [[nodiscard]] bool have_ranks_moved() override;
   [[nodiscard]] RegisteredSets list_sets() override;
   [[nodiscard]] RegistrySummary summarize_sets() override;
   [[nodiscard]] bool is_removed(std::uint64_t set_id) override;

@@ -51,6 +51,8 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   ++loop_state_.history->connection_count;
   agreement_ = epoch_->get_region().get_settings().plan.agreement;
   if (spec_.id != 0) return;
+  if (epoch_->get_region().get_settings().recovery_count == 0)
+    loop_state_.history->process_history->record_first_epoch();
   // A rank that has closed its communicator is not restarted, and a new process would block in the same way.
   io_timeout_handler_.emplace(std::bind_front(&CommunicatorState::report_io_timeout, this),
                               [this] { session_->close(0); });
@@ -322,6 +324,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   auto history = std::make_shared<detail::ConnectionHistory>();
   history->has_restart_option = loop_state_.history->may_restart();
   history->directory_keys = loop_state_.history->directory_keys;
+  history->process_history = loop_state_.history->process_history;
   try {
     return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, std::move(history), child_origin);
   } catch (...) {

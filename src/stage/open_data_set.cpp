@@ -113,8 +113,23 @@ class SetOpener {
     });
     gather_set_statuses(context, directory_, summaries);
     if (is_identity_ambiguous(summaries)) return nullptr;
-    return select_record(context, directory_, summaries, records,
-                         [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
+    auto record = select_record(context, directory_, summaries, records,
+                                [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
+    if (record && context.layout->is_subgroup && !options_.identity)
+      check_is_current(context, record->origin_id, records);
+    return record;
+  }
+
+  // A replacement on the hosts of an earlier placement leaves no trace on these. The job's own hosts always overlap.
+  void check_is_current(const input::LeaderContext& context, std::uint64_t origin_id,
+                        std::span<const input::SetRecord> own_records) const {
+    const bool has_record = std::ranges::count(own_records, origin_id, &input::SetRecord::origin_id) != 0;
+    if (context.group.is_true_anywhere(has_record && !context.network.may_have_missed_replacement(origin_id))) return;
+    throw input::AgreedError(
+        StatusCode::kInvalidArgument,
+        fmt::format("ranks have moved, and all hosts of this subgroup that have the data set in {} have new processes, "
+                    "so the subgroup may have replaced it on other hosts; set OpenDataSetOptions::identity",
+                    directory_.native()));
   }
 
   // Marks the damaged files. The hosts divide those of a network file system, which they usually share.

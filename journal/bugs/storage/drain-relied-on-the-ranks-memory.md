@@ -63,7 +63,7 @@ That fix was too narrow. A model tester made only the draining host's directory 
 its files. If not, it counts as having every partition of a set that cannot be recomputed (`DrainWithReadError.*`).
 
 ## A launcher without its state directory
-It forgets the sets of a subgroup that had no other host, and its drain gives 143 (`KnownIssueDrainAfterRestart.ALauncherWithoutItsStateKnowsOfASetThatOnlyItsHostHas`). These options were traced through the code, and none was built:
+Unless a stage or loop of the job has begun an epoch since, it forgets the sets of a subgroup that had no other host, and its drain gives 143 (`KnownIssueDrainAfterRestart.ALauncherWithoutItsStateKnowsOfASetThatOnlyItsHostHas`). These options were traced through the code, and none was built:
 
 | Option | Verdict |
 |---|---|

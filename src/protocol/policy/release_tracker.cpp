@@ -51,6 +51,10 @@ RegistrySummary ReleaseTracker::summarize_sets(const Formation& formation) {
   if (set_registry_ == nullptr || !formation.get_membership()) return {};
   if (std::exchange(registry_version_, formation.get_version()) != formation.get_version()) {
     set_registry_->select_job(formation.get_membership()->job_id, formation.get_membership()->compute_host_set_id());
+    const Membership& membership = *formation.get_membership();
+    if (formation.is_spare() || membership.has_displaced_ranks() || !membership.former_hosts.empty()) {
+      set_registry_->record_moved_ranks();
+    }
   }
   return set_registry_->summarize_sets();
 }

@@ -189,6 +189,84 @@ TEST_F(DrainAfterRestart, AHostThatHasLostItsRanksKnowsOfASubgroupsSet) {
   expect_unreleased_drain(2);
 }
 
+// The job has dropped its handle of the set.
+class ClosedSet : public DrainAfterRestart {
+ protected:
+  void expect_replaced_copies() {
+    ASSERT_NO_FATAL_FAILURE(start_iterations(2, "stage"));
+    ASSERT_EQ(count_min_copies({0, 1}), 1);
+    destroy_host(2);
+    EXPECT_TRUE(wait_until([&] { return count_min_copies({0, 1}) == 2; }));
+    open_gate();
+    wait_for_job(0);
+  }
+};
+
+TEST_F(ClosedSet, ALostHostsCopiesAreReplaced) { expect_replaced_copies(); }
+
+TEST_F(ClosedSet, ALostHostsCopiesOfASubgroupsSetAreReplaced) {
+  settings_["SUBGROUP"] = "1";
+  expect_replaced_copies();
+}
+
+TEST_F(ClosedSet, ADrainHandsOverTheSetWithWhichASubgroupHasReplacedIt) {
+  settings_["REWRITES"] = "1";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "stage"));
+  finish_without_host(2);
+}
+
+TEST_F(ClosedSet, AHostWhoseDirectoryIsUnmountedIsNotReleased) {
+  ASSERT_NO_FATAL_FAILURE(start_iterations(1, "stage"));
+  std::filesystem::rename(get_directory(2), get_path("unmounted"));
+  expect_unreleased_drain(2);
+}
+
+TEST_F(ClosedSet, ADrainRepairsTheOnlyOtherCopy) {
+  settings_ = {{"SUBGROUP", "1"}, {"FIRST_WRITER", "2"}};
+  ASSERT_NO_FATAL_FAILURE(start_iterations(2, "stage"));
+  for (const std::filesystem::path& path : list_files(1, ".cells")) {
+    const std::string damage(std::filesystem::file_size(path), '\xFF');
+    std::fstream(path, std::ios::in | std::ios::out) << damage;
+  }
+  finish_without_host(2);
+}
+
+TEST_F(ClosedSet, AReplacementGetsNoCopyUnderThePathOfItsPredecessor) {
+  timeout_options_ = "--takeover-after 20s --evict-slow-hosts never --recover-timeout 40s";
+  ASSERT_NO_FATAL_FAILURE(start_iterations(2, "stage"));
+  ended_processes_.merge(list_rank_processes(1));
+  destroy_host(1);
+  wrappers_[1] = {"env", "SET_DIRECTORY=" + get_path("other-machine/set").native()};
+  start_host(1);
+  ASSERT_NO_FATAL_FAILURE(wait_for_new_ranks(1));
+  finish_without_host(2);
+  EXPECT_FALSE(std::filesystem::exists(get_directory(1)));
+}
+
+// The repeated call has another set id on a host that has got the lost ranks.
+TEST_F(ClosedSet, ASubgroupsRepeatedCallPreventsNoLaterDrain) {
+  settings_ = {{"COPIES", "2"}, {"WORK", "stage"}, {"SUBGROUP", "1"}, {"FIRST_WRITER", "6"}, {"REPEATS", "1"}};
+  start_job(5);
+  ASSERT_NO_FATAL_FAILURE(wait_for_runs("written", 10));
+  destroy_host(4);
+  ASSERT_NO_FATAL_FAILURE(wait_for_runs("written", 20));
+  create_file("marks");
+  ASSERT_NO_FATAL_FAILURE(wait_for_new_ranks(3));
+  finish_without_host(3);
+}
+
+// The program makes only plain calls, so the copies that the subgroup's repeated call has counted must decide.
+TEST_F(ClosedSet, ASubgroupsRepeatedCallCountsTheCopiesAgain) {
+  settings_ = {{"COPIES", "2"}, {"WORK", "plain calls"}, {"SUBGROUP", "1"}, {"REPEATS", "1"}};
+  start_job(5);
+  ASSERT_NO_FATAL_FAILURE(wait_for_runs("written", 10));
+  destroy_host(4);
+  ASSERT_NO_FATAL_FAILURE(wait_for_runs("written", 20));
+  create_file("marks");
+  ASSERT_NO_FATAL_FAILURE(wait_for_new_ranks(2));
+  finish_without_host(2);
+}
+
 using KnownIssueDrainAfterRestart = DrainAfterRestart;
 
 // See journal/bugs/storage/drain-relied-on-the-ranks-memory.md.

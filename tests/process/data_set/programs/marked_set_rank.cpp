@@ -9,6 +9,8 @@
 // - WORK: "stage" runs a stage in each iteration, and "subgroup" runs one on a subgroup until the gate opens. Plain
 //   calls follow it until the file "end" exists.
 //   "leaders" runs a chain of temporary sets in run_on_leaders until the gate opens.
+// - REWRITES: A subgroup of all ranks then writes the set again, with equal options.
+// - REPEATS: Barriers follow the set until the file "marks" exists, so a recovery repeats its call.
 // - FILE_HOST: Only this host can run the tasks of that subgroup.
 // The file "stages" has the effect of WORK=stage. With the file "later set", the first such stage follows a second set.
 #include <unistd.h>
@@ -63,6 +65,13 @@ void write_partition(rankscan::DataSetWriter& writer) {
 
 void write_set(Communicator& communicator, const std::string& suffix = "") {
   write_data_set(communicator, list_tasks(), write_partition, make_set_options(suffix));
+}
+
+void rewrite_set(Communicator& job) {
+  rankscan::DataSetOptions options = make_set_options("");
+  options.replaces_other_set = true;
+  Communicator subgroup = job.split(0, job.rank()).value();
+  write_data_set(subgroup, list_tasks(), write_partition, options);
 }
 
 void write_later_set(Communicator& job) {
@@ -125,6 +134,14 @@ void run_work_stage(Communicator& job, std::int64_t iteration) {
   log_run("stage", job.rank());
 }
 
+void wait_for_first_mark(Communicator& job) {
+  log_run("written", job.rank());
+  for (std::array file_count{0}; file_count[0] == 0; std::this_thread::sleep_for(20ms)) {
+    file_count[0] = count_control_files("marks");
+    job.all_reduce(file_count, file_count, rankscan::make_max_operator<int>()).throw_if_failed();
+  }
+}
+
 void wait_for_end(Communicator& job, std::int64_t& iteration) {
   for (std::array file_count{0}; file_count[0] == 0; ++iteration) {
     set_mark(job, iteration);
@@ -171,7 +188,9 @@ void run_attempt(Communicator& job, std::int64_t& iteration) {
     std::optional<Communicator> subgroup =
         get_text("SUBGROUP").empty() ? std::nullopt : job.split(is_writer ? 0 : 1, job.rank());
     if (is_writer) write_set(subgroup ? *subgroup : job);
+    if (!get_text("REWRITES").empty()) rewrite_set(job);
     job.barrier().throw_if_failed();
+    if (!get_text("REPEATS").empty()) wait_for_first_mark(job);
     iteration = 1;
   }
   run_iterations(job, iteration);
