@@ -24,20 +24,20 @@ def find_tasks(function_name: str) -> list[int]:
     return [int(process_id) for process_id in search.stdout.split()]
 
 
-def submit_night(night: Night, partition: str = "normal") -> SlurmJob:
+def submit_night(night: Night, partition: str = "normal", options: tuple[str, ...] = ()) -> SlurmJob:
     return SlurmJob("--nodes", str(JOB_NODE_COUNT), "--partition", partition, "--output", "job.log",
                     RECIPE_DIRECTORY / "replay.sbatch", night.key_file, "-n", str(JOB_NODE_COUNT), "--json",
-                    *FAULT_OPTIONS, *night.make_options())
+                    *FAULT_OPTIONS, *options, *night.make_options())
 
 
 class RunningNight:
     """A job on node0 to node2 that has saved some steps."""
 
-    def __init__(self, partition: str = "normal") -> None:
+    def __init__(self, partition: str = "normal", options: tuple[str, ...] = ()) -> None:
         self.night = Night(Path.cwd())
         self.cluster = SlurmCluster(CLUSTER_NODE_COUNT)
         self.cluster.network.limit_packet_rate()
-        self.job = submit_night(self.night, partition)
+        self.job = submit_night(self.night, partition, options)
         self.job.wait_for_state("RUNNING")
         assert (self.job.get_field("NodeList"), self.job.get_field("BatchHost")) == ("node[0-2]", "node0")
         self.night.wait_for_next_checkpoint()
@@ -88,6 +88,38 @@ def check_lost_first_node_of_complete_night() -> None:
     run.job.wait_for_state("PENDING")
     run.job.skip_requeue_delay()
     run.check_completion(restart_count=1, first_step=STEP_COUNT)
+
+
+def check_first_node_marked_down() -> None:
+    """It still answers, so Slurm kills the batch script."""
+    run = RunningNight()
+    run.cluster.mark_down("node0")
+    run.job.wait_for_state("PENDING")
+    run.check_resume()
+
+
+def check_shutdown_of_first_node() -> None:
+    run = RunningNight()
+    run.cluster.signal_programs("node0", "slurmstepd", signal.SIGTERM)
+    run.job.wait_for_state("PENDING")
+
+
+def check_lost_majority() -> None:
+    run = RunningNight(options=("--recover-timeout", "10s"))
+    for node in ("node1", "node2"):
+        run.cluster.power_off(node)
+        run.cluster.mark_down(node)
+    run.job.wait_for_state("PENDING")
+
+
+def check_stop_with_paused_first_launcher() -> None:
+    run = RunningNight()
+    run.cluster.pause_programs("node0", "rankscan")
+    run.night.wait_for_takeover()
+    run_command("rankscan", "stop", "--rendezvous", "node1:7000", "--key-file", run.night.key_file)
+    run.job.wait_for_state("FAILED")
+    assert "ExitCode=143:0" in run_command("scontrol", "show", "job", run.job.id)
+    run.check_stop_message()
 
 
 def check_lost_other_node() -> None:
@@ -146,6 +178,7 @@ def check_sigterm_to_tasks() -> None:
 
 
 if __name__ == "__main__":
-    run_cases(__doc__, check_lost_first_node, check_lost_first_node_of_complete_night, check_lost_other_node,
-              check_node_lost_before_launch, check_paused_launcher, check_preemption,
+    run_cases(__doc__, check_lost_first_node, check_lost_first_node_of_complete_night, check_first_node_marked_down,
+              check_shutdown_of_first_node, check_lost_majority, check_stop_with_paused_first_launcher,
+              check_lost_other_node, check_node_lost_before_launch, check_paused_launcher, check_preemption,
               check_preemption_without_grace_time, check_sigterm_to_tasks)

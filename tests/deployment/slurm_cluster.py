@@ -72,16 +72,23 @@ class SlurmCluster:
         self._node_processes[node].wait()
 
     def pause_programs(self, node: str, program: str) -> None:
-        """Sends SIGSTOP to the node's processes that run `program`, and to their descendants."""
+        self.signal_programs(node, program, signal.SIGSTOP)
+
+    def signal_programs(self, node: str, program: str, signal_number: signal.Signals) -> None:
+        """Sends the signal to the node's processes that run `program`, and to their descendants."""
         pending = [(self._node_processes[node].pid, False)]
+        selected_ids = []
         while pending:
             process_id, is_selected = pending.pop()
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The watchdog's commands are short.
                 is_selected = is_selected or Path(f"/proc/{process_id}/comm").read_text().strip() == program
                 if is_selected:
-                    os.kill(process_id, signal.SIGSTOP)
+                    selected_ids.append(process_id)
                 for path in Path(f"/proc/{process_id}/task").glob("*/children"):
                     pending += [(int(child), is_selected) for child in path.read_text().split()]
+        for process_id in selected_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
 
     @staticmethod
     def mark_down(node: str) -> None:
