@@ -26,6 +26,7 @@ class BoundaryStates {
                  std::uint64_t max_bytes = kMaxHostBytes);
 
   [[nodiscard]] std::uint64_t get_rank_count() const noexcept { return rank_count_; }
+  [[nodiscard]] std::size_t get_book_count() const noexcept { return book_count_; }
   // For get_rank_count() it is the partition count.
   [[nodiscard]] std::uint64_t get_first_partition(std::uint64_t rank) const noexcept {
     return rank * partition_.rank_count / rank_count_;

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <map>
 #include <stdexcept>
 #include <utility>
 
@@ -58,20 +60,27 @@ std::optional<BoundaryChecker::Boundaries> BoundaryChecker::agree_on_boundaries(
                                                                                 const BoundaryStates& states) {
   const auto host_count = static_cast<std::uint64_t>(communicator.get_host_count());
   const auto rank = static_cast<std::uint64_t>(communicator.rank());
-  Boundaries boundaries(std::min({std::max(kJobTaskCount / host_count, kMinIntervalCount), partition.step_count,
-                                  partition.event_count / kMinVerifiedEventCount + 1}));
+  std::vector<std::vector<std::uint64_t>> boundaries(
+      std::min({std::max(kJobTaskCount / host_count, kMinIntervalCount), partition.step_count,
+                partition.event_count / kMinVerifiedEventCount + 1}));
   const std::uint64_t word_count = (states.get_rank_count() + kWordBits - 1) / kWordBits;  // Of each interval.
-  std::vector<std::uint64_t> words(boundaries.size() * word_count);
+  std::vector<std::uint64_t> words((boundaries.size() + 1) * word_count);  // The last are the current boundaries.
+  const auto add_own_rank = [&](std::size_t row) {
+    words[row * word_count + rank / kWordBits] = std::uint64_t{1} << rank % kWordBits;
+  };
+  if (states.is_own_boundary(states.get_first_partition(rank))) add_own_rank(boundaries.size());
   // Only a host that has the states can run their tasks, and a drain must not wait for that.
   const bool has_drain = communicator.poll_job_request() == JobRequest::kDrain;
   for (std::size_t interval = 0; interval < boundaries.size() && !has_drain; ++interval) {
-    if (!states.has_states(rank, get_interval_steps(partition, boundaries.size(), interval))) continue;
-    words[interval * word_count + rank / kWordBits] = std::uint64_t{1} << rank % kWordBits;
+    if (states.has_states(rank, get_interval_steps(partition, boundaries.size(), interval))) add_own_rank(interval);
   }
   communicator.all_reduce(words, words, make_bitwise_or_operator<std::uint64_t>()).throw_if_failed();
+  std::vector<std::uint64_t> current_ranks;
   for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::size_t row = index / word_count;
     for (std::uint64_t bits = words[index]; bits != 0; bits &= bits - 1) {
-      boundaries[index / word_count].push_back(index % word_count * kWordBits + std::countr_zero(bits));
+      (row < boundaries.size() ? boundaries[row] : current_ranks)
+          .push_back(index % word_count * kWordBits + std::countr_zero(bits));
     }
   }
   std::uint64_t length_sum = 0;
@@ -81,12 +90,16 @@ std::optional<BoundaryChecker::Boundaries> BoundaryChecker::agree_on_boundaries(
   }
   const std::uint64_t band_count = std::min(host_count, partition.rank_count);
   if (length_sum * band_count > kMaxImbalance * boundaries.size() * partition.rank_count) return std::nullopt;
-  return boundaries;
+  return Boundaries{std::move(boundaries), std::move(current_ranks)};
 }
 
-BoundaryChecker::BoundaryChecker(const ReplayConfig& config, const Partition& partition, const BoundaryStates& states,
+BoundaryChecker::BoundaryChecker(const ReplayConfig& config, const Partition& partition, BoundaryStates& states,
                                  Boundaries boundaries)
-    : config_(config), partition_(partition), states_(states), boundaries_(std::move(boundaries)) {
+    : config_(config),
+      partition_(partition),
+      states_(states),
+      boundaries_(std::move(boundaries.by_interval)),
+      current_ranks_(std::move(boundaries.current_ranks)) {
   for (std::size_t interval = 0; interval < boundaries_.size(); ++interval) {
     const std::vector<std::uint64_t>& ranks = boundaries_[interval];
     for (std::size_t index = 0; index < ranks.size(); ++index) {
@@ -99,11 +112,81 @@ BoundaryChecker::BoundaryChecker(const ReplayConfig& config, const Partition& pa
   }
 }
 
+std::uint64_t BoundaryChecker::count_remote_events(const Band& band) const {
+  const auto next_rank = std::ranges::upper_bound(current_ranks_, band.rank);
+  const std::uint64_t local_end =
+      states_.get_first_partition(next_rank == current_ranks_.end() ? states_.get_rank_count() : *next_rank);
+  std::uint64_t partition_count = band.partitions.end - std::min(band.partitions.end, local_end);
+  if (band.partitions.end == partition_.rank_count)
+    partition_count += states_.get_first_partition(boundaries_[band.interval].front());
+  return (partition_.get_step_begin(band.steps.end) - partition_.get_step_begin(band.steps.begin)) /
+         partition_.rank_count * partition_count;
+}
+
+void BoundaryChecker::scatter_states(Communicator& communicator, std::span<Band> bands) {
+  const auto root = static_cast<int>(bands.front().rank);
+  const auto find_receiver = [&](std::size_t index) {
+    return static_cast<int>((root + (index + 1) * communicator.size() / (bands.size() + 1)) % communicator.size());
+  };
+  std::map<int, std::vector<std::uint64_t>> steps;  // By receiver.
+  for (std::size_t index = 0; index < bands.size(); ++index) {
+    for (std::uint64_t step = bands[index].steps.begin; step < bands[index].steps.end; ++step)
+      steps[find_receiver(index)].push_back(step);
+  }
+  const std::size_t word_count = count_state_words(states_.get_book_count());
+  std::vector<std::uint64_t> counts(communicator.size());
+  std::vector<std::uint64_t> sent_words;
+  for (const auto& [receiver, receiver_steps] : steps) {
+    counts[receiver] = receiver_steps.size() * word_count;
+    if (communicator.rank() != root) continue;
+    for (const std::uint64_t step : receiver_steps) {
+      std::ranges::copy(encode_state(states_.read_state(root, step)), std::back_inserter(sent_words));
+    }
+  }
+  std::vector<std::uint64_t> words(counts[communicator.rank()]);
+  communicator.scatter(sent_words, words, root, counts).throw_if_failed();
+  std::span<const std::uint64_t> remaining_words = words;
+  for (const std::uint64_t step : steps[communicator.rank()]) {
+    states_.add_state(bands.front().partitions.begin, step,
+                      decode_state(remaining_words.first(word_count), states_.get_book_count()));
+    remaining_words = remaining_words.subspan(word_count);
+  }
+  // This call also shows that all states are stored.
+  std::array source_host{communicator.rank() == root ? host_index_ : 0};
+  communicator.all_reduce(source_host, source_host, make_max_operator<int>()).throw_if_failed();
+  for (Band& band : bands) band.source_host = source_host[0];
+}
+
+void BoundaryChecker::spread_remote_bands(Communicator& communicator) {
+  host_index_ = communicator.get_host_index();
+  std::map<std::uint64_t, std::uint64_t> event_counts;  // By boundary.
+  for (const Band& band : bands_) event_counts[band.rank] += count_remote_events(band);
+  // A word of a state costs the network about as much as an event, and is sent only if that saves more.
+  const std::uint64_t min_event_count =
+      std::max(kMinVerifiedEventCount, 2 * partition_.step_count * count_state_words(states_.get_book_count()));
+  const std::size_t part_count = (communicator.get_host_count() - 1) / boundaries_.size() + 1;
+  std::map<std::uint64_t, std::vector<Band>> parts;  // By boundary.
+  std::erase_if(bands_, [&](const Band& band) {
+    if (event_counts[band.rank] < min_event_count || count_remote_events(band) == 0) return false;
+    for (std::size_t index = 0; index < part_count; ++index) {
+      const EventRange steps = Partition{band.steps.end - band.steps.begin, part_count}.get_range(index, 0);
+      if (steps.begin == steps.end) continue;
+      parts[band.rank].push_back(
+          {band.interval, band.rank, band.partitions, {band.steps.begin + steps.begin, band.steps.begin + steps.end}});
+    }
+    return true;
+  });
+  for (auto& [rank, bands] : parts) {
+    scatter_states(communicator, bands);
+    bands_.insert(bands_.end(), bands.begin(), bands.end());
+  }
+}
+
 // The names determine all boundaries, because a later attempt of a stage with equal names keeps its results.
 std::vector<Task> BoundaryChecker::list_tasks() const {
   std::vector<Task> tasks;
   tasks.reserve(bands_.size());
-  for (const auto& [interval, rank, partitions, steps] : bands_) {
+  for (const auto& [interval, rank, partitions, steps, source_host] : bands_) {
     tasks.push_back({fmt::format("the states of partitions {} to {} in steps {} to {}", partitions.begin,
                                  partitions.end - 1, steps.begin, steps.end - 1),
                      (partitions.end - partitions.begin) * (steps.end - steps.begin)});
@@ -113,7 +196,8 @@ std::vector<Task> BoundaryChecker::list_tasks() const {
 
 TaskLocality BoundaryChecker::get_locality(std::size_t task_index) const {
   const Band& band = bands_[task_index];
-  return states_.has_states(band.rank, band.steps) ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+  if (!states_.has_states(band.rank, band.steps)) return TaskLocality::kUnavailable;
+  return band.source_host.value_or(host_index_) == host_index_ ? TaskLocality::kAvailable : TaskLocality::kPreferred;
 }
 
 std::uint64_t BoundaryChecker::find_first_boundary(std::size_t interval, std::uint64_t step) const {
@@ -141,7 +225,7 @@ std::vector<std::byte> BoundaryChecker::run_task(const TaskContext& context) con
     result.hash_sum -= hash_state(state, partition_, position);
     result.digest += state.snapshot.digest;
   };
-  if (context.task_index == 0) {
+  if (band.steps.begin == 0 && band.rank == boundaries_.front().front()) {
     EventSource source = open_source({0, 1}, {0, band.partitions.begin}, context);
     SequentialState state{{.books = source.get_opening_books()}};
     apply_events(source, {0, band.partitions.begin}, state);

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "rankscan/tasks.hpp"
@@ -20,8 +21,11 @@ inline constexpr std::uint64_t kMinVerifiedEventCount = std::uint64_t{1} << 22U;
 // The steps are divided into intervals, and a task has the segments of one boundary in one interval.
 class BoundaryChecker {
  public:
-  // By interval: the ranks, ascending, whose hosts have their states in all its steps.
-  using Boundaries = std::vector<std::vector<std::uint64_t>>;
+  // Each list has ascending ranks.
+  struct Boundaries {
+    std::vector<std::vector<std::uint64_t>> by_interval;  // Those whose hosts have their states in all its steps.
+    std::vector<std::uint64_t> current_ranks;             // Those that are boundaries in this epoch.
+  };
 
   // Collective. Returns nullopt if so many states are missing that a few hosts would verify most events. Throws Error.
   [[nodiscard]] static std::optional<Boundaries> agree_on_boundaries(Communicator& communicator,
@@ -29,8 +33,12 @@ class BoundaryChecker {
                                                                      const BoundaryStates& states);
 
   // Each interval has a boundary. `config` and `states` outlive it.
-  BoundaryChecker(const ReplayConfig& config, const Partition& partition, const BoundaryStates& states,
+  BoundaryChecker(const ReplayConfig& config, const Partition& partition, BoundaryStates& states,
                   Boundaries boundaries);
+
+  // Collective, before list_tasks. A band that continues through the partitions of a lost host would keep one host
+  // busy with remote reads. It is divided by steps, and each part's states are copied to another host. Throws Error.
+  void spread_remote_bands(Communicator& communicator);
 
   [[nodiscard]] std::vector<Task> list_tasks() const;
   [[nodiscard]] TaskLocality get_locality(std::size_t task_index) const;
@@ -44,7 +52,13 @@ class BoundaryChecker {
     std::uint64_t rank = 0;  // Of its boundary.
     EventRange partitions;   // Up to the next boundary, or to the end of the step.
     EventRange steps;
+    std::optional<int> source_host{};  // The index of the host from which another has got its states.
   };
+
+  // The events of `band` that follow the partitions of its boundary's host.
+  [[nodiscard]] std::uint64_t count_remote_events(const Band& band) const;
+  // Collective. `bands` have one boundary.
+  void scatter_states(Communicator& communicator, std::span<Band> bands);
 
   // The position of the first boundary of `step`, which is in `interval` or follows it. It may be the step count.
   [[nodiscard]] std::uint64_t find_first_boundary(std::size_t interval, std::uint64_t step) const;
@@ -52,8 +66,10 @@ class BoundaryChecker {
 
   const ReplayConfig& config_;
   Partition partition_;
-  const BoundaryStates& states_;
-  Boundaries boundaries_;
+  BoundaryStates& states_;
+  std::vector<std::vector<std::uint64_t>> boundaries_;  // By interval.
+  std::vector<std::uint64_t> current_ranks_;
+  int host_index_ = 0;
   std::vector<Band> bands_;  // By task.
 };
 

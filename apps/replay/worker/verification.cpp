@@ -185,12 +185,13 @@ std::optional<std::string> find_wrong_result(Communicator& communicator, const R
                                              const std::function<void(const std::exception_ptr&)>& on_read_error) {
   options.stage = "verify";
   options.identity = {{"digest", std::to_string(result.digest)}};
-  const BoundaryStates* const states = samples.get_boundaries();
+  BoundaryStates* const states = samples.get_boundaries();
   const std::optional<BoundaryChecker::Boundaries> boundaries =
       states != nullptr ? BoundaryChecker::agree_on_boundaries(communicator, samples.get_partition(), *states)
                         : std::nullopt;
   if (boundaries) {
-    const BoundaryChecker checker(config, samples.get_partition(), *states, *boundaries);
+    BoundaryChecker checker(config, samples.get_partition(), *states, *boundaries);
+    checker.spread_remote_bands(communicator);
     TaskOptions local_options = options;
     local_options.get_locality = std::bind_front(&BoundaryChecker::get_locality, &checker);
     const std::vector<TaskResult> tasks = run_checker(communicator, checker, std::move(local_options), on_read_error);

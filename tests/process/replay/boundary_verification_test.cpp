@@ -49,6 +49,12 @@ TEST_F(BoundaryVerification, ThePreviousHostChecksThePartitionsWhoseStatesAreLos
   EXPECT_EQ(run_job("lost", 0b101), "tasks: 0 1 0\nconfirmed\n");
 }
 
+// The four bands of host 0 go to ranks 1 to 4. Host 1 can store no state, and host 2 has four bands of its own.
+TEST_F(BoundaryVerification, OtherHostsShareTheEventsOfALostHostIfThoseAreMany) {
+  step_count_ = 2000;
+  EXPECT_EQ(run_job("lost", 0b010), "tasks: 3 0 5\nconfirmed\n");
+}
+
 TEST_F(BoundaryVerification, TheFirstBoundaryCanChangeBetweenIntervals) {
   step_count_ = 1100;
   EXPECT_EQ(run_job("full", 0b001), "tasks: 1 3 3\nconfirmed\n");
