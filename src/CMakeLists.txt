@@ -32,11 +32,12 @@ target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_stage r
 # What the applications' ranks link: the public API, utilities that have no state of a job, a loop or its storage, and
 # a reader of a running loop's output.
 add_header_subset(rankscan_support
-  base/aligned_buffer.hpp base/assert.hpp base/bytes.hpp base/column_codec.hpp base/decimal_scale.hpp
+  base/aligned_buffer.hpp base/assert.hpp base/bytes.hpp base/column_codec.hpp base/count_search.hpp
+  base/decimal_scale.hpp
   base/duration.hpp base/field_codec.hpp base/hash_avx2.hpp base/instruction_set.hpp base/job_scale.hpp
   base/prefetch.hpp base/rank_placement.hpp base/time.hpp
   context/failed_disk.hpp loop/output/running_output.hpp
-  system/clock.hpp system/cpu_quota.hpp system/detached_task.hpp system/diagnostic.hpp system/file.hpp
+  system/clock.hpp system/control_group.hpp system/detached_task.hpp system/diagnostic.hpp system/file.hpp
   system/host_error.hpp system/io_deadline.hpp system/io_watchdog.hpp system/path_operations.hpp
   system/file_descriptor.hpp system/file_io.hpp system/probe_process.hpp system/process_info.hpp system/random_id.hpp
   system/shared_memory.hpp system/system_call.hpp system/system_error.hpp)

@@ -46,10 +46,13 @@ std::function<std::uint64_t()> make_rank_limit_reader(const std::string& monitor
 }
 
 agent::NoticeHandlers make_notice_handlers(const std::string& channel_path, replay::TradeInput input,
-                                           Nanoseconds io_timeout_ns) {
+                                           Nanoseconds io_timeout_ns,
+                                           std::function<void(std::uint64_t)> on_book_count) {
   const auto get_channel = open_lazily<replay::NoticeChannel>(channel_path);
-  const auto process_notice = [channel_path, input = std::move(input), io_timeout_ns](Bytes bytes) -> std::string {
+  const auto process_notice = [channel_path, input = std::move(input), io_timeout_ns,
+                               on_book_count = std::move(on_book_count)](Bytes bytes) -> std::string {
     const auto notice = replay::decode_intermediate<replay::IdleHostNotice>(bytes);
+    if (on_book_count) on_book_count(notice.book_count);
     replay::NoticeChannel channel(channel_path);
     try {
       if (!notice.file_versions.empty()) channel.compare_copies(input, notice.file_versions, io_timeout_ns);

@@ -23,6 +23,7 @@ namespace rankscan::cli {
 
 // For the NoticeChannel at `channel_path`. `input` has this host's trade files.
 [[nodiscard]] agent::NoticeHandlers make_notice_handlers(const std::string& channel_path, replay::TradeInput input,
-                                                         Nanoseconds io_timeout_ns);
+                                                         Nanoseconds io_timeout_ns,
+                                                         std::function<void(std::uint64_t)> on_book_count = {});
 
 }  // namespace rankscan::cli

@@ -7,6 +7,7 @@
 #include "cli/migration/stored_run.hpp"
 #include "cli/replay_extensions.hpp"
 #include "cli/worker_job.hpp"
+#include "replay/worker/replay_monitor.hpp"
 #include "system/file.hpp"
 #include "system/io_deadline.hpp"
 
@@ -95,7 +96,13 @@ int launch_replay_workers(const job::LaunchOptions& launch, const replay::Replay
     // The agent keeps it in memory, because the disk of that file may fail or block later.
     const std::string& path = options.config.trade_input_file;
     replay::TradeInput input = path.empty() ? replay::TradeInput() : replay::decode_trade_input(read_whole_file(path));
-    extensions.notices = make_notice_handlers(options.notice_path, std::move(input), options.config.io_timeout_ns);
+    replay::ReplayConfig idle_config = options.config;
+    idle_config.is_spare = true;  // A host without ranks only warns.
+    const auto on_book_count = [monitor_path = options.monitor_path, idle_config](std::uint64_t book_count) {
+      replay::ReplayMonitor(monitor_path).check_book_count(book_count, idle_config);
+    };
+    extensions.notices =
+        make_notice_handlers(options.notice_path, std::move(input), options.config.io_timeout_ns, on_book_count);
   }
   const replay::ReplayConfig& config = options.config;
   extensions.read_max_rank_count = make_rank_limit_reader(options.monitor_path, config);

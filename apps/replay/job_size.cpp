@@ -5,12 +5,13 @@
 #include <algorithm>
 #include <bit>
 #include <fstream>
-#include <functional>
 #include <string>
 
+#include "base/count_search.hpp"
 #include "context/failed_disk.hpp"
 #include "rankscan/affine.hpp"
 #include "replay/input/input_error.hpp"
+#include "system/control_group.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::replay {
@@ -24,19 +25,6 @@ constexpr std::uint64_t kTaskCoreBytes = 1024;
 constexpr std::uint64_t kHeadroomDivisor = 4;
 constexpr std::uint64_t kMaxRankCount = 1 << 24;
 constexpr std::uint64_t kLeastBytesPerSecond = 32 << 20;
-
-// Returns UINT64_MAX if the file is absent or says "max".
-std::uint64_t read_limit(const std::filesystem::path& path) {
-  std::uint64_t limit = 0;
-  return std::ifstream(path) >> limit ? limit : UINT64_MAX;
-}
-
-// `fits` is monotonic. Returns 0 if it is false for 1.
-std::uint64_t find_max_count(const std::function<bool(std::uint64_t)>& fits) {
-  std::uint64_t count = 0;
-  for (std::uint64_t step = kMaxRankCount; step > 0; step /= 2) count += fits(count + step) ? step : 0;
-  return count;
-}
 
 }  // namespace
 
@@ -66,13 +54,15 @@ void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::
     return estimate_memory(book_count, scaled, rank_count + scaled.takeover_rank_count);
   };
   if (estimate_with(share.rank_count) <= available_bytes) return;
-  const std::uint64_t max_count = find_max_count(
-      [&](std::uint64_t count) { return count < share.rank_count && estimate_with(count) <= available_bytes; });
+  const std::uint64_t max_count = find_max_count<std::uint64_t>(
+      0, share.rank_count - 1, [&](std::uint64_t count) { return estimate_with(count) <= available_bytes; });
   const std::string takeover =
       share.takeover_rank_count == 0 ? "" : fmt::format(", and {} more after a takeover,", share.takeover_rank_count);
-  const std::string advice = max_count >= share.host_count
-                                 ? fmt::format("use at most {} ranks on each machine", max_count)
-                                 : "use a machine with more memory or fewer --cores";
+  std::string advice = max_count >= share.host_count ? fmt::format("use at most {} ranks on each machine", max_count)
+                                                     : "use a machine with more memory or fewer --cores";
+  if (estimate_memory(book_count, share, share.rank_count) <= available_bytes) {
+    advice += ", pass --takeover-after never";
+  }
   throw InputError(
       fmt::format("{} books on {} ranks of the machine {}{} need about {} MiB of memory, but {} MiB are available; {}, "
                   "or split the input by symbol",
@@ -81,8 +71,9 @@ void check_job_memory(std::uint64_t book_count, const MachineShare& share, std::
 }
 
 std::uint64_t find_max_rank_count(std::uint64_t book_count, const MachineShare& share, std::uint64_t available_bytes) {
-  return find_max_count(
-      [&](std::uint64_t count) { return estimate_memory(book_count, share, count) <= available_bytes; });
+  return find_max_count<std::uint64_t>(0, kMaxRankCount, [&](std::uint64_t count) {
+    return estimate_memory(book_count, share, count) <= available_bytes;
+  });
 }
 
 std::uint64_t read_available_memory(const std::filesystem::path& root) {
@@ -93,21 +84,7 @@ std::uint64_t read_available_memory(const std::filesystem::path& root) {
       available_bytes = kibibytes << 10U;
     }
   }
-  // Each line is ID:CONTROLLERS:PATH, with no controllers in version 2. The limit of every ancestor applies too.
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const bool is_version_2 = line.starts_with("0::/");
-    if (!is_version_2 && line.find(":memory:/") == std::string::npos) {
-      continue;
-    }
-    std::filesystem::path directory = root / (is_version_2 ? "sys/fs/cgroup" : "sys/fs/cgroup/memory");
-    for (const std::filesystem::path& component : std::filesystem::path(line.substr(line.find('/')))) {
-      directory /= component.relative_path();
-      available_bytes =
-          std::min(available_bytes, read_limit(directory / (is_version_2 ? "memory.max" : "memory.limit_in_bytes")));
-    }
-  }
-  return available_bytes;
+  return std::min(available_bytes, read_memory_limit(root));
 }
 
 std::optional<std::uint64_t> find_row_memory_limit(Communicator& communicator) {

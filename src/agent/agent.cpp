@@ -9,7 +9,7 @@
 #include "job/environment.hpp"
 #include "protocol/termination/host_termination.hpp"
 #include "system/clock.hpp"
-#include "system/cpu_quota.hpp"
+#include "system/control_group.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/random_id.hpp"

@@ -1,27 +1,20 @@
 #include "input/copy_client.hpp"
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <condition_variable>
 #include <functional>
 
 #include "base/duration.hpp"
-#include "base/field_codec.hpp"
 #include "system/clock.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::input {
 namespace {
 
 constexpr Nanoseconds kSuspicionNs = 10'000'000'000;
 constexpr std::chrono::milliseconds kMaxPause{250};
-
-bool is_transfer(std::span<const Bytes> parts) {
-  RequestTrailer trailer;
-  return parts.back().size() >= sizeof trailer && FieldReader(parts.back().last(sizeof trailer)).read(trailer) &&
-         (trailer.kind == RequestKind::kStore || trailer.kind == RequestKind::kRead);
-}
 
 }  // namespace
 
@@ -32,14 +25,10 @@ std::size_t reserve_connections(std::size_t host_count) {
   // For the readers among the other hosts' ranks, if the limit already allows it.
   constexpr std::size_t kPreferredCount = 4096;
   const std::size_t required_count = kConnectionsPerHost * host_count;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit raised{std::min<rlim_t>(kOtherDescriptorCount + 2 * required_count, limit.rlim_max), limit.rlim_max};
-  if (required_count > transport::RequestServer::kMaxConnectionCount && raised.rlim_cur > limit.rlim_cur &&
-      ::setrlimit(RLIMIT_NOFILE, &raised) == 0) {
-    limit = raised;
-  }
-  const std::size_t count = (std::max<std::size_t>(limit.rlim_cur, kOtherDescriptorCount) - kOtherDescriptorCount) / 2;
+  const std::size_t limit = required_count > transport::RequestServer::kMaxConnectionCount
+                                ? try_raise_descriptor_limit(kOtherDescriptorCount + 2 * required_count)
+                                : get_descriptor_limit();
+  const std::size_t count = (std::max(limit, kOtherDescriptorCount) - kOtherDescriptorCount) / 2;
   return std::clamp(count, transport::RequestServer::kMaxConnectionCount, std::max(required_count, kPreferredCount));
 }
 
@@ -59,10 +48,13 @@ std::optional<transport::SecureStream> CopyClient::take_idle_stream(const protoc
 }
 
 std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream stream, const protocol::Key& key,
-                                                     std::span<const Bytes> parts, const transport::WaitLimit& limit) {
+                                                     std::span<const Bytes> body, const RequestTrailer& trailer,
+                                                     const transport::WaitLimit& limit) {
+  std::vector<Bytes> parts(body.begin(), body.end());
+  parts.push_back(std::as_bytes(std::span(&trailer, 1)));
   const WorkMeter::TransferStart start = work_meter_.begin_transfer(get_monotonic_time());
   std::vector<std::byte> reply = transport::send_request_parts(stream, parts, kMaxMessageBytes, limit);
-  if (is_transfer(parts)) {
+  if (trailer.kind == RequestKind::kStore || trailer.kind == RequestKind::kRead) {
     std::size_t byte_count = reply.size();
     for (const Bytes part : parts) byte_count += part.size();
     work_meter_.finish_transfer(get_monotonic_time(), start, key, byte_count);
@@ -76,13 +68,13 @@ std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream str
   return reply;
 }
 
-std::vector<std::byte> CopyClient::send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
-                                                      std::span<const Bytes> parts,
-                                                      const transport::WaitLimit& limit) try {
+std::vector<std::byte> CopyClient::send_request(const ServerAddress& server, std::uint32_t link_local_interface,
+                                                std::span<const Bytes> body, const RequestTrailer& trailer,
+                                                const transport::WaitLimit& limit) try {
   if (server.address.port == 0) throw transport::StreamError("it does not serve the data set");
   if (std::optional<transport::SecureStream> stream = take_idle_stream(server.key)) {
     try {
-      return exchange_messages(std::move(*stream), server.key, parts, limit);
+      return exchange_messages(std::move(*stream), server.key, body, trailer, limit);
     } catch (const transport::StreamTimeout&) {
       throw;
     } catch (const transport::StreamError&) {
@@ -91,7 +83,7 @@ std::vector<std::byte> CopyClient::send_request_parts(const ServerAddress& serve
     }
   }
   return exchange_messages(transport::SecureStream::connect(server.address, link_local_interface, server.key, limit),
-                           server.key, parts, limit);
+                           server.key, body, trailer, limit);
 } catch (const transport::StreamError&) {
   const std::scoped_lock lock(mutex_);
   if (!limit.stop_token.stop_requested()) failure_times_[server.key] = get_monotonic_time();
@@ -141,12 +133,6 @@ void BlockedTransfer::wait(const std::string& description, Nanoseconds timeout_n
   client_.blocked_transfers_[this] = description;
   std::condition_variable_any().wait_for(lock, stop_token, pause_, [] { return false; });
   pause_ = std::min(2 * pause_, kMaxPause);
-}
-
-void append_request_trailer(std::vector<std::byte>& body, std::uint64_t target_id, RequestKind kind) {
-  const RequestTrailer trailer{target_id, kind};
-  const Bytes bytes = std::as_bytes(std::span(&trailer, 1));
-  body.insert(body.end(), bytes.begin(), bytes.end());
 }
 
 Status make_wait_failure(const std::string& description, Nanoseconds timeout_ns) {

@@ -23,14 +23,10 @@ std::size_t reserve_connections(std::size_t host_count);
 class CopyClient {
  public:
   void set_max_idle_stream_count(std::size_t count);
-  // `request` ends with a RequestTrailer. Throws transport::StreamError or transport::RequestRefusal.
-  std::vector<std::byte> send_request(const ServerAddress& server, std::uint32_t link_local_interface, Bytes request,
-                                      const transport::WaitLimit& limit) {
-    return send_request_parts(server, link_local_interface, {&request, 1}, limit);
-  }
-  // The same for the concatenation of `parts`.
-  std::vector<std::byte> send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
-                                            std::span<const Bytes> parts, const transport::WaitLimit& limit);
+  // Sends the concatenation of `body`, and `trailer`. Throws transport::StreamError or transport::RequestRefusal.
+  std::vector<std::byte> send_request(const ServerAddress& server, std::uint32_t link_local_interface,
+                                      std::span<const Bytes> body, const RequestTrailer& trailer,
+                                      const transport::WaitLimit& limit);
   [[nodiscard]] WorkMeter& get_work_meter() noexcept { return work_meter_; }
   // True if the server's latest request has failed, and not long ago.
   [[nodiscard]] bool is_suspected(const ServerAddress& server) const;
@@ -52,7 +48,8 @@ class CopyClient {
   // Returns the oldest one.
   [[nodiscard]] std::optional<transport::SecureStream> take_idle_stream(const protocol::Key& key);
   std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key,
-                                           std::span<const Bytes> parts, const transport::WaitLimit& limit);
+                                           std::span<const Bytes> body, const RequestTrailer& trailer,
+                                           const transport::WaitLimit& limit);
 
   WorkMeter work_meter_;
   mutable std::mutex mutex_;
@@ -81,7 +78,6 @@ class BlockedTransfer {
   std::chrono::milliseconds pause_{5};
 };
 
-void append_request_trailer(std::vector<std::byte>& body, std::uint64_t target_id, RequestKind kind);
 // The message of a wait that has exceeded the recover timeout.
 [[nodiscard]] Status make_wait_failure(const std::string& description, Nanoseconds timeout_ns);
 

@@ -15,10 +15,8 @@ constexpr Nanoseconds kIdleTimeoutNs = 3'000'000'000;
 
 void send_keepalive(CopyClient& client, const HostLayout& layout, std::size_t host,
                     const std::stop_token& stop_token) try {
-  std::vector<std::byte> request;
-  append_request_trailer(request, 0, RequestKind::kKeepalive);
-  client.send_request(layout.leaders[host].server, layout.own_host.link_local_interface, request,
-                      {kIdleTimeoutNs, stop_token});
+  client.send_request(layout.leaders[host].server, layout.own_host.link_local_interface, {},
+                      {.kind = RequestKind::kKeepalive}, {kIdleTimeoutNs, stop_token});
 } catch (const std::exception&) {
   return;  // A transfer that needs the host connects again, and reports its own error.
 }

@@ -85,16 +85,16 @@ std::vector<std::byte> LeaderGroup::send_request(const Request& request) {
     while ((reply = answer_request(request)).empty()) throw_if_cancelled();
     return reply;
   }
-  std::vector<std::byte> bytes = encode_fields(request);
-  append_request_trailer(bytes, run_id_, RequestKind::kLeader);
+  const std::vector<std::byte> bytes = encode_fields(request);
+  const Bytes body = bytes;
   const HostLeader& leader = layout_->leaders[host_index];
   const detail::HostDescription& own_host = layout_->own_host;
   BlockedTransfer blocked(*client_);
   while (reply.empty()) {
     throw_if_cancelled();
     try {
-      reply = client_->send_request(leader.server, own_host.link_local_interface, bytes,
-                                    {kIdleTimeoutNs, stop_source_.get_token()});
+      reply = client_->send_request(leader.server, own_host.link_local_interface, {&body, 1},
+                                    {run_id_, RequestKind::kLeader}, {kIdleTimeoutNs, stop_source_.get_token()});
     } catch (const transport::StreamError& error) {
       throw_if_cancelled();
       blocked.wait(fmt::format("host {} cannot reach host {} for a stage: TCP port {}: {}",

@@ -85,10 +85,9 @@ void PieceFetch::ask_host(std::size_t host, std::vector<ChunkRange>& missing, co
   try {
     for (std::span<const ChunkRange> ranges = missing; !ranges.empty();) {
       const Bytes body = std::as_bytes(ranges.first(std::min(ranges.size(), kMaxReadRangeCount)));
-      std::vector<std::byte> request(body.begin(), body.end());
-      append_request_trailer(request, remote_.get_set_id(), RequestKind::kRead);
       const std::vector<std::byte> reply = remote_.get_client().send_request(
-          server, placement_->layout->own_host.link_local_interface, request, {state.idle_timeout_ns, stop_token});
+          server, placement_->layout->own_host.link_local_interface, {&body, 1},
+          {remote_.get_set_id(), RequestKind::kRead}, {state.idle_timeout_ns, stop_token});
       FieldReader reader(reply);
       ReadReplyHeader header;
       const auto fragments = reader.read(header) ? split_fragments(reader.get_remaining_bytes()) : std::nullopt;

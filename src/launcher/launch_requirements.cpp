@@ -6,12 +6,13 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <numeric>
 
 #include "agent/epoch_setup.hpp"
 #include "agent/supervisor/rank_spawner.hpp"
+#include "base/count_search.hpp"
 #include "base/duration.hpp"
 #include "base/rank_placement.hpp"
+#include "system/control_group.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::launcher {
@@ -67,9 +68,8 @@ std::uint64_t estimate_mapping_bytes(const job::LaunchOptions& options, int core
 // Returns an empty string if `limits` allow `rank_count` ranks on this host.
 std::string describe_excess(const job::LaunchOptions& options, const HostLimits& limits, int rank_count) {
   const auto describe_need = [&](std::uint64_t need, const char* unit, const char* option, rlim_t limit) {
-    return need <= limit
-               ? ""
-               : fmt::format("{} ranks need {} {}, but ulimit {} allows {}", rank_count, need, unit, option, limit);
+    return need <= limit ? ""
+                         : fmt::format("{} ranks need {} {}, but {} allows {}", rank_count, need, unit, option, limit);
   };
   const bool is_mapping_limited = std::min(limits.address_space_bytes, limits.file_bytes) != RLIM_INFINITY;
   const std::uint64_t mapping_bytes =
@@ -77,12 +77,14 @@ std::string describe_excess(const job::LaunchOptions& options, const HostLimits&
   const std::uint64_t thread_count =
       kThreadsPerRank * rank_count + kLeaderThreadCount + kLeaderThreadsPerCore * limits.core_count;
   for (const std::string& excess :
-       {describe_need(count_descriptors(options, rank_count), "file descriptors", "-Hn", limits.descriptor_count),
-        describe_need(thread_count, "further threads", "-u", limits.thread_count),
+       {describe_need(count_descriptors(options, rank_count), "file descriptors", "ulimit -Hn",
+                      limits.descriptor_count),
+        describe_need(thread_count, "further threads", "ulimit -u", limits.thread_count),
+        describe_need(thread_count, "further threads", "pids.max", limits.group_thread_count),
         // A rank maps the memory of the next epoch before it releases that of the last.
-        describe_need(2 * mapping_bytes + kPrivateAddressSpaceBytes, "bytes of address space", "-v",
+        describe_need(2 * mapping_bytes + kPrivateAddressSpaceBytes, "bytes of address space", "ulimit -v",
                       limits.address_space_bytes),
-        describe_need(mapping_bytes, "bytes in one file", "-f", limits.file_bytes)}) {
+        describe_need(mapping_bytes, "bytes in one file", "ulimit -f", limits.file_bytes)}) {
     if (!excess.empty()) return excess;
   }
   return "";
@@ -134,11 +136,12 @@ HostLimits read_host_limits(const job::LaunchOptions& options) {
     ::getrlimit(resource, &limit);
     return limit;
   };
-  // The limit on threads does not apply to root, and virtual nodes share it, so that no move changes their sum.
+  // `ulimit -u` does not apply to root. Virtual nodes share the limits on threads, and no move changes their sum.
   rlim_t thread_count = ::getuid() == 0 || options.node_count == 0 ? RLIM_INFINITY : read_limit(RLIMIT_NPROC).rlim_cur;
   if (thread_count != RLIM_INFINITY) thread_count -= std::min<rlim_t>(thread_count, count_user_threads());
-  return {read_limit(RLIMIT_NOFILE).rlim_max, thread_count, read_limit(RLIMIT_AS).rlim_cur,
-          read_limit(RLIMIT_FSIZE).rlim_cur, count_host_cores(options)};
+  return {read_limit(RLIMIT_NOFILE).rlim_max, thread_count,
+          read_limit(RLIMIT_AS).rlim_cur,     read_limit(RLIMIT_FSIZE).rlim_cur,
+          count_host_cores(options),          options.node_count == 0 ? RLIM_INFINITY : read_available_thread_count()};
 }
 
 RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const HostLimits& limits) {
@@ -147,15 +150,8 @@ RankCapacity compute_rank_capacity(const job::LaunchOptions& options, const Host
   const bool keeps_initial_ranks =
       !options.is_spare && (mapping_limit == RLIM_INFINITY ||
                             estimate_mapping_bytes(options, limits.core_count, initial_count) <= mapping_limit);
-  int rank_count = keeps_initial_ranks ? initial_count : 0;
-  for (int max_count = options.rank_count; rank_count < max_count;) {
-    const int middle = std::midpoint(max_count, rank_count);
-    if (describe_excess(options, limits, middle).empty()) {
-      rank_count = middle;
-    } else {
-      max_count = middle - 1;
-    }
-  }
+  const int rank_count = find_max_count(keeps_initial_ranks ? initial_count : 0, options.rank_count,
+                                        [&](int count) { return describe_excess(options, limits, count).empty(); });
   const int takeover_count =
       options.is_spare ? initial_count
                        : count_ranks_after_takeover(options.get_host_count(), options.rank_count, initial_count);

@@ -25,6 +25,7 @@ struct HostLimits {
   rlim_t address_space_bytes = RLIM_INFINITY;
   rlim_t file_bytes = RLIM_INFINITY;
   int core_count = 1;
+  rlim_t group_thread_count = RLIM_INFINITY;  // That its control group may still start.
 };
 
 // Of this process, for a host with `options`.

@@ -138,10 +138,7 @@ void ChunkSender::run_thread(const std::stop_token& stop_token) {
 
 Status ChunkSender::send_message(std::uint64_t process_id, std::span<const std::vector<std::byte>> parts,
                                  const std::stop_token& stop_token) const try {
-  const input::RequestTrailer trailer{remote_->get_set_id(), input::RequestKind::kStore};
-  std::vector<Bytes> views(parts.begin(), parts.end());
-  views.push_back(std::as_bytes(std::span(&trailer, 1)));
-  deliver_message(process_id, views, stop_token);
+  deliver_message(process_id, std::vector<Bytes>(parts.begin(), parts.end()), stop_token);
   return {};
 } catch (const Error& error) {
   return error.status();
@@ -162,8 +159,9 @@ void ChunkSender::deliver_message(std::uint64_t process_id, std::span<const Byte
     std::string error_text;
     try {
       if (!transfer.get_token().stop_requested()) {
-        remote_->get_client().send_request_parts(server, layout.own_host.link_local_interface, parts,
-                                                 {kIdleTimeoutNs, transfer.get_token()});
+        remote_->get_client().send_request(server, layout.own_host.link_local_interface, parts,
+                                           {remote_->get_set_id(), input::RequestKind::kStore},
+                                           {kIdleTimeoutNs, transfer.get_token()});
         return;
       }
     } catch (const transport::RequestRefusal& refusal) {

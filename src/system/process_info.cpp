@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -105,6 +106,12 @@ bool is_stopped_by_signal(pid_t process) {
   }
   const char state = read_process_status(process).state;
   return state == 'T' || (state == 't' && are_all_threads_in_tracing_stop(process));
+}
+
+rlimit read_descriptor_limits() noexcept {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit;
 }
 
 }  // namespace
@@ -257,22 +264,23 @@ void set_allowed_cores(const std::vector<int>& cores, pid_t process) {
   ::sched_setaffinity(process, sizeof mask, mask.data());
 }
 
-std::size_t get_descriptor_limit() noexcept {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
+std::size_t get_descriptor_limit() noexcept { return read_descriptor_limits().rlim_cur; }
+
+std::size_t get_hard_descriptor_limit() noexcept { return read_descriptor_limits().rlim_max; }
+
+std::size_t try_raise_descriptor_limit(std::size_t count) noexcept {
+  const rlimit limit = read_descriptor_limits();
+  const rlimit raised{std::clamp<rlim_t>(count, limit.rlim_cur, limit.rlim_max), limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
 }
 
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose) {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  if (limit.rlim_max < required_count) {
+  if (get_hard_descriptor_limit() < required_count) {
     throw Error(StatusCode::kResourceExhausted,
                 fmt::format("{} require {} file descriptors, but the hard limit (ulimit -Hn) is {}", purpose,
-                            required_count, limit.rlim_max));
+                            required_count, get_hard_descriptor_limit()));
   }
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+  try_raise_descriptor_limit(SIZE_MAX);
 }
 
 void close_other_descriptors(const std::set<int>& kept_descriptors) {

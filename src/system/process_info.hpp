@@ -78,6 +78,9 @@ void set_allowed_cores(const std::vector<int>& cores, pid_t process = 0);
 
 // The soft limit on open files.
 [[nodiscard]] std::size_t get_descriptor_limit() noexcept;
+[[nodiscard]] std::size_t get_hard_descriptor_limit() noexcept;
+// Raises the soft limit to `count`, as far as the hard limit allows. It never lowers it. Returns the new soft limit.
+std::size_t try_raise_descriptor_limit(std::size_t count) noexcept;
 // Raises the soft limit to the hard limit. Throws Error(kResourceExhausted) if that is below `required_count`.
 void raise_descriptor_limit(std::size_t required_count, std::string_view purpose);
 

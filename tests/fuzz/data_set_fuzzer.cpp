@@ -36,7 +36,7 @@ class DataSetHarness {
     store.append_fragments(fragments_, {});
     store.flush();
     request_ = encode_fields(ChunkRange{chunk_.descriptor.id, {0, kPartitionCount}});
-    append_request_trailer(request_, 0, RequestKind::kRead);
+    std::ranges::copy(encode_fields(RequestTrailer{0, RequestKind::kRead}), std::back_inserter(request_));
     record_ =
         encode_set_record({{{{"input", "a"}}, 2, kPartitionCount, 1}, 7, 2, {chunk_.descriptor}, {1}, {ByteVector(3)}});
   }

@@ -1,7 +1,6 @@
 #include "replay/export/early_export.hpp"
 
 #include <pthread.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <map>
@@ -12,6 +11,7 @@
 #include "replay/export/file_exporter.hpp"
 #include "system/clock.hpp"
 #include "system/detached_task.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -26,13 +26,12 @@ constexpr std::uint64_t kSpaceFactor = 3;
 
 // Each file keeps a descriptor. Those are added to the soft limit, unless that is far above the need of any rank.
 std::size_t reserve_descriptors() {
-  constexpr rlim_t kMaxCount = 512;
-  constexpr rlim_t kAmpleLimit = 8192;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  const rlim_t count = std::min((limit.rlim_max - std::min(limit.rlim_cur, kAmpleLimit)) / 2, kMaxCount);
-  limit.rlim_cur = std::min(limit.rlim_cur + count, limit.rlim_max);
-  return ::setrlimit(RLIMIT_NOFILE, &limit) == 0 ? count : 0;
+  constexpr std::size_t kMaxCount = 512;
+  constexpr std::size_t kAmpleLimit = 8192;
+  const std::size_t limit = get_descriptor_limit();
+  const std::size_t count = std::min((get_hard_descriptor_limit() - std::min(limit, kAmpleLimit)) / 2, kMaxCount);
+  try_raise_descriptor_limit(limit + count);
+  return count;
 }
 
 struct RangeOrder {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "system/cpu_quota.hpp"
+#include "system/control_group.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::replay {

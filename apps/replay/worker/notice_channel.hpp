@@ -19,8 +19,9 @@ namespace rankscan::replay {
 struct IdleHostNotice {
   std::vector<std::byte> file_versions{};     // For compare_local_copies. Empty unless the job has converted files.
   std::vector<std::byte> compressed_books{};  // Empty until they are known, and if the job's outcome has them.
+  std::uint64_t book_count = 0;               // It limits the ranks that the host can take.
 
-  static auto get_fields(auto& self) { return std::tie(self.file_versions, self.compressed_books); }
+  static auto get_fields(auto& self) { return std::tie(self.file_versions, self.compressed_books, self.book_count); }
 };
 
 class NoticeChannel {

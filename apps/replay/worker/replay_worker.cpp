@@ -321,7 +321,9 @@ class ReplayWorker {
   [[nodiscard]] bool has_other_launchers() const { return !options_.notice_path.empty(); }
 
   [[nodiscard]] IdleHostNotice make_notice() const {
-    return {input_stages_ ? input_stages_->get_file_versions() : std::vector<std::byte>()};
+    return {input_stages_ ? input_stages_->get_file_versions() : std::vector<std::byte>(),
+            {},
+            rules_->get_source().get_book_count()};
   }
 
   // Collective. Throws InputError on a reporting rank if an idle host has a differing copy of a trade file.

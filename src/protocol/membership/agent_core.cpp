@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/index_ranges.hpp"
+#include "protocol/membership/rank_assignment.hpp"
 #include "protocol/policy/move_rules.hpp"
 #include "protocol/policy/policy_events.hpp"
 #include "protocol/view_change/overlay.hpp"
@@ -453,6 +454,14 @@ void AgentCore::observe_job_membership() {
         "warning: the job will fail at its end unless the loop runs again or a host returns: " + lost->describe_loss());
   }
   std::vector<int> ranks = get_job().list_job_ranks();
+  if (!formation.is_member() && job_options_.get_max_rank_count) {
+    // The coordinator moves the excess before the next epoch. The ranks that already run come first.
+    const int max_count =
+        count_inheritable_ranks(*observed_membership_, formation.get_self().host_id, job_options_.get_max_rank_count());
+    std::ranges::stable_partition(ranks, [this](int rank) { return std::ranges::binary_search(local_ranks_, rank); });
+    ranks.resize(std::min<std::size_t>(ranks.size(), max_count));
+    std::ranges::sort(ranks);
+  }
   // Only a listed host can count on the job's outcome, so the message follows the listing and not the first contact.
   const Peer& self = formation.get_self();
   if (!formation.is_excluded() && is_listed_as_idle(*observed_membership_, self) &&

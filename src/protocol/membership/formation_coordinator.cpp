@@ -162,6 +162,9 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
     summary_.missing_hosts =
         "a majority of the node ranks with the job's state directory; with --start-timeout, hosts without it may have "
         "started another job";
+  } else if (policy_.lacks_room()) {
+    summary_.missing_hosts +=
+        "; the other hosts' limits leave no room for a takeover, so start that host again, or a spare";
   }
   Poll poll = make_poll(now);
   poll.is_flooded = poll.number > 1 && (is_repeated || !responses.silent_host_ids.empty() || summary_.is_released);

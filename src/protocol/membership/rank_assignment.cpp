@@ -296,6 +296,35 @@ std::optional<Membership> spread_ranks(const Membership& current, const Response
   return build_placement(current, rank_hosts, idle_hosts, {}, limits);
 }
 
+int count_inheritable_ranks(const Membership& membership, int host_id, std::optional<int> max_rank_count) {
+  const std::vector<int>& counts = membership.initial_rank_counts;
+  return max_rank_count && host_id >= 0 && host_id < std::ssize(counts) ? std::max(*max_rank_count, counts[host_id])
+                                                                        : INT_MAX;
+}
+
+std::optional<Membership> limit_inherited_ranks(const Membership& current, const std::set<int>& replaced_ids,
+                                                const ResponseList& spares, const std::set<int>& unavailable_ids,
+                                                const RankLimits& limits) {
+  std::vector<int> rank_hosts = current.list_rank_hosts();
+  LostHosts excess{.for_survivors = {kNoHost}, .unavailable_ids = unavailable_ids};
+  for (const int host_id : replaced_ids) {
+    const int max_count = count_inheritable_ranks(current, host_id, get_rank_limit(limits, host_id));
+    std::int64_t excess_count = std::ranges::count(rank_hosts, host_id) - max_count;
+    if (excess_count <= 0) continue;
+    excess.unavailable_ids.insert(host_id);
+    const auto counts = std::span(current.initial_rank_counts);
+    const int first_rank = std::accumulate(counts.begin(), counts.begin() + host_id, 0);
+    for (int rank = 0; rank < std::ssize(rank_hosts) && excess_count > 0; ++rank) {
+      if (rank_hosts[rank] != host_id || (rank >= first_rank && rank < first_rank + counts[host_id])) continue;
+      rank_hosts[rank] = kNoHost;
+      --excess_count;
+    }
+  }
+  move_ranks_to_survivors(current.initial_rank_counts, excess, {}, rank_hosts);
+  if (std::ranges::count(rank_hosts, kNoHost) > 0) return std::nullopt;
+  return build_placement(current, rank_hosts, spares, excess.unavailable_ids, limits);
+}
+
 std::map<int, double> compute_rank_loads(const Membership& membership) {
   if (membership.initial_rank_counts.empty()) return {};
   HostLoads loads(membership.initial_rank_counts, plan::Topology{membership.endpoints}.get_rank_count());

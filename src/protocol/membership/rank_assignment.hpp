@@ -47,6 +47,16 @@ std::optional<Membership> restore_ranks(const Membership& current, const Respons
 std::optional<Membership> spread_ranks(const Membership& current, const ResponseList& idle_hosts,
                                        const RankLimits& limits = {});
 
+// The most ranks that a new agent of the node rank `host_id` starts, whose predecessor may have taken over others.
+// It always starts as many as the node rank had at first. INT_MAX for a host without a node rank or a limit.
+int count_inheritable_ranks(const Membership& membership, int host_id, std::optional<int> max_rank_count);
+
+// Returns the placement in which the hosts `replaced_ids` have at most count_inheritable_ranks(), or nullopt if that is
+// the current one.
+std::optional<Membership> limit_inherited_ranks(const Membership& current, const std::set<int>& replaced_ids,
+                                                const ResponseList& spares, const std::set<int>& unavailable_ids,
+                                                const RankLimits& limits);
+
 // By host identifier: the host's ranks relative to its initial share. Empty if ranks cannot move.
 std::map<int, double> compute_rank_loads(const Membership& membership);
 

@@ -36,6 +36,16 @@ bool keeps_quorum(Membership next, const PollResult& poll_result) {
   return next.is_quorum([&](const Peer& voter) { return responding_ids.contains(voter.host_id); });
 }
 
+std::set<int> list_unavailable_hosts(const PollResult& poll_result) {
+  std::set<int> host_ids;
+  for (const auto& [host_id, response_time] : poll_result.silent_hosts) host_ids.insert(host_id);
+  for (const HostResponse* response : poll_result.hosts) {
+    const HostCondition& condition = response->state.condition;
+    if (condition.is_draining || condition.has_failed_disk) host_ids.insert(response->peer.host_id);
+  }
+  return host_ids;
+}
+
 }  // namespace
 
 Relocation PollResult::get_relocation() const {
@@ -89,14 +99,25 @@ ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll
   return spares;
 }
 
+std::optional<Membership> move_inherited_ranks(const Membership& current, const PolicyState& state,
+                                               const PollResult& poll_result) {
+  std::set<int> replaced_ids;
+  for (const HostResponse* response : poll_result.hosts) {
+    if (response->capacity.max_rank_count && !current.find_member(response->peer))
+      replaced_ids.insert(response->peer.host_id);
+  }
+  if (replaced_ids.empty() || current.initial_rank_counts.empty()) return std::nullopt;
+  std::optional<Membership> next =
+      limit_inherited_ranks(current, replaced_ids, list_usable_spares(state, poll_result),
+                            list_unavailable_hosts(poll_result), poll_result.list_rank_limits());
+  if (next) next->policy = state;
+  return next;
+}
+
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const PollResult& poll_result,
                                      LostHosts lost_hosts) {
   if (current.initial_rank_counts.empty()) return std::nullopt;
-  for (const auto& [host_id, response_time] : poll_result.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
-  for (const HostResponse* response : poll_result.hosts) {
-    const HostCondition& condition = response->state.condition;
-    if (condition.is_draining || condition.has_failed_disk) lost_hosts.unavailable_ids.insert(response->peer.host_id);
-  }
+  lost_hosts.unavailable_ids.merge(list_unavailable_hosts(poll_result));
   std::optional<Membership> next =
       reassign_ranks(current, lost_hosts, list_usable_spares(state, poll_result), poll_result.list_rank_limits());
   if (!next || !next->has_required_node_ranks()) return std::nullopt;

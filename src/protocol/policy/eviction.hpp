@@ -28,6 +28,10 @@ std::set<int> list_required_spares(const Membership& current, const PollResult& 
 // The idle hosts that are neither leaving nor quarantined. `is_required` admits those that are recallable.
 ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result, bool is_required = false);
 
+// limit_inherited_ranks for the hosts that a new agent has replaced, with the receivers of move_ranks.
+std::optional<Membership> move_inherited_ranks(const Membership& current, const PolicyState& state,
+                                               const PollResult& poll_result);
+
 // reassign_ranks, but no rank moves to a host that is silent, draining or quarantined. The result has `state`.
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const PollResult& poll_result,
                                      LostHosts lost_hosts);

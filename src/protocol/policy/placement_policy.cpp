@@ -140,6 +140,7 @@ PlacementPolicy::PlacementPolicy(const FormationOptions& options, const Membersh
 PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const PollResult& poll_result) {
   now_ = now;
   deadline_ = kNever;
+  lacks_room_ = false;
   observe_hosts(poll_result);
   PolicyDecision decision;
   // A minority must not stop the job: its directive would reach the majority when the partition heals.
@@ -156,6 +157,8 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const PollResult&
   } else if (has_quorum && !poll_result.is_terminated && !decision.placement && is_any_host_waiting(poll_result)) {
     if (!poll_result.silent_hosts.empty()) {
       decision.placement = build_takeover(poll_result, choose_takeover_delay(options_, membership_, poll_result));
+    } else if ((decision.placement = move_inherited_ranks(membership_, state_, poll_result))) {
+      is_epoch_deferred = true;
     } else if (!is_epoch_deferred) {
       probe_time_ = probe_time;
       is_epoch_deferred = decide_quarantine(poll_result, decision) || decide_links(poll_result, decision);
@@ -368,7 +371,11 @@ std::optional<Membership> PlacementPolicy::build_takeover(const PollResult& poll
   if (has_reached(std::min(spare_time, survivor_time))) lost_hosts.for_spares = list_expired_hosts(spare_times);
   if (has_reached(survivor_time)) lost_hosts.for_survivors = list_expired_hosts(survivor_times);
   if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
-  return move_ranks(membership_, state_, poll_result, std::move(lost_hosts));
+  std::optional<Membership> placement = move_ranks(membership_, state_, poll_result, lost_hosts);
+  const RankLimits limits = poll_result.list_rank_limits();
+  lacks_room_ = !placement && !limits.empty() && !reassign_ranks(membership_, lost_hosts, {}, limits) &&
+                reassign_ranks(membership_, lost_hosts, {});
+  return placement;
 }
 
 bool PlacementPolicy::decide_quarantine(const PollResult& poll_result, PolicyDecision& decision) const {

@@ -23,6 +23,8 @@ class PlacementPolicy {
   PolicyDecision make_decision(Nanoseconds now, const PollResult& poll_result);
   // For a membership that is proposed at the time of the latest decision.
   [[nodiscard]] const PolicyState& get_state() const { return state_; }
+  // Whether the survivors' limits have prevented a takeover in the latest decision.
+  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
 
  private:
@@ -49,6 +51,7 @@ class PlacementPolicy {
   std::map<int, std::set<std::uint64_t>> new_incarnations_;  // By host identifier: those that the membership lacks.
   std::map<int, Nanoseconds> earlier_silences_;  // Membership::policy's silent hosts that have not responded since.
   std::set<int> draining_ids_;
+  bool lacks_room_ = false;
   bool needs_draining_hosts_ = false;        // See JobDirective.
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
   Nanoseconds last_request_time_ = kNever;

@@ -135,5 +135,46 @@ TEST_F(HostCapacity, TheJobWaitsForASpareIfNoSurvivorHasRoom) {
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(HostCapacity, AJobWithoutRoomOrASpareEndsAfterTheRecoverTimeoutAndNamesTheLimits) {
+  wrappers_[0] = wrappers_[1] = {"prlimit", "--nofile=82"};
+  ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(
+      "replay -n 150 --generate 1500 --steps 1 --closing closing.csv --recover-timeout 8s --start-timeout never"));
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("the other hosts' limits leave no room for a takeover"));
+}
+
+// Host 1 has 75 ranks after a start without host 2, and its replacement has descriptors for 50.
+TEST_F(HostCapacity, AReplacementInheritsOnlyTheRanksThatItsLimitsAllow) {
+  const std::string words =
+      "replay -n 150 --generate 1500 --steps 1 --closing closing.csv --start-timeout 100ms --takeover-after 50s";
+  block_closing_file(get_path(1));
+  for (const int host : {0, 1}) start_command(host, words + make_job_options(3, host));
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  kill_host(1);
+  std::filesystem::remove(get_path(1, "closing.csv"));
+  wrappers_[1] = {"prlimit", "--nofile=82"};
+  start_command(1, words + make_job_options(3, 1));
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr(" from host 1 to host 0"));
+  EXPECT_EQ(wait_for_host(1).exit_status, 0);
+}
+
+TEST_F(HostCapacity, ASpareLearnsTheBookCountBeforeItGetsRanks) {
+  if (!limit_memory(3, 16 << 20)) GTEST_SKIP() << "cannot mount in a user namespace";
+  write_file({0, 1, 2, 3}, "trades.csv", make_books(4096));
+  const std::string words = "replay -n 6 --cores 1 --trades trades.csv --output output --closing closing.csv";
+  block_closing_file(get_path(2));
+  start_job({0, 1, 2}, words);
+  start_command(3, words + make_job_options(3, std::nullopt));
+  ASSERT_TRUE(wait_for_message(3, "warning: 4096 books on"));
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, "closing.csv")); }));
+  kill_host(2);
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("from lost host 2 to hosts 0-1"));
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -1,4 +1,5 @@
 #include "replay/job_size.hpp"
+#include "system/control_group.hpp"
 
 #include <gmock/gmock.h>
 
@@ -83,6 +84,16 @@ TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItPacksThem) {
   }
 }
 
+TEST(JobSize, TheRefusalOffersToDisableTakeoversOnlyIfThatSuffices) {
+  const replay::MachineShare share{.rank_count = 8, .takeover_rank_count = 8};
+  const std::uint64_t initial_bytes = replay::estimate_memory(4096, share, share.rank_count);
+  const auto has_advice = HasSubstr("pass --takeover-after never");
+  EXPECT_THAT([&] { replay::check_job_memory(4096, share, initial_bytes); },
+              testing::ThrowsMessage<std::exception>(has_advice));
+  EXPECT_THAT([&] { replay::check_job_memory(4096, share, initial_bytes - 1); },
+              testing::ThrowsMessage<std::exception>(testing::Not(has_advice)));
+}
+
 TEST(JobSize, OnlyLongVectorsExtendTheTimeout) {
   EXPECT_LE(replay::estimate_step_timeout({64, 4096, 64}).count(), 2);
   EXPECT_GE(replay::estimate_step_timeout({60'000, 192}).count(), 30);
@@ -102,6 +113,11 @@ TEST(JobSize, TheLimitOfEveryEnclosingControlGroupApplies) {
   EXPECT_EQ(replay::read_available_memory(root.get_path()), 5000U);
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n");
   EXPECT_EQ(replay::read_available_memory(root.get_path()), 4000U);
+  write_file("sys/fs/cgroup/job/task/pids.max", "max\n");
+  EXPECT_EQ(read_available_thread_count(root.get_path()), UINT64_MAX);
+  write_file("sys/fs/cgroup/job/pids.max", "100\n");
+  write_file("sys/fs/cgroup/job/pids.current", "30\n");
+  EXPECT_EQ(read_available_thread_count(root.get_path()), 70U);
 }
 
 }  // namespace

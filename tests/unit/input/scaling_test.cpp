@@ -38,9 +38,9 @@ TEST(Scaling, ALeaderKeepsItsConnectionsToAllHosts) {
   }
   CopyClient client;
   client.set_max_idle_stream_count(reserve_connections(kHostCount));
-  for (const ServerAddress& address : addresses) client.send_request(address, 0, {}, {});
+  for (const ServerAddress& address : addresses) client.send_request(address, 0, {}, {}, {});
   for (const FileDescriptor& listener : listeners) ::shutdown(listener.get(), SHUT_RDWR);
-  for (const ServerAddress& address : addresses) EXPECT_NO_THROW(client.send_request(address, 0, {}, {}));
+  for (const ServerAddress& address : addresses) EXPECT_NO_THROW(client.send_request(address, 0, {}, {}, {}));
 }
 
 // The servers accept no connection after the first request, so the later ones prove that the first one stays open.

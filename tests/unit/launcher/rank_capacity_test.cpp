@@ -18,12 +18,13 @@ TEST(RankCapacity, AHostWithoutLimitsCanRunAllRanks) {
 TEST(RankCapacity, TheNamedAmountOfEachLimitAllowsATakeover) {
   for (const auto& [limit, option] : {std::pair{&HostLimits::descriptor_count, "ulimit -Hn"},
                                       {&HostLimits::thread_count, "ulimit -u"},
+                                      {&HostLimits::group_thread_count, "pids.max"},
                                       {&HostLimits::address_space_bytes, "ulimit -v"},
                                       {&HostLimits::file_bytes, "ulimit -f"}}) {
     HostLimits limits{.core_count = 2};
     limits.*limit = 1;
     const RankCapacity capacity = compute_rank_capacity(make_options(), limits);
-    const bool can_map_memory = limit == &HostLimits::descriptor_count || limit == &HostLimits::thread_count;
+    const bool can_map_memory = limit != &HostLimits::address_space_bytes && limit != &HostLimits::file_bytes;
     EXPECT_EQ(capacity.rank_count, can_map_memory ? 64 : 0);
     ASSERT_THAT(capacity.requirement, AllOf(testing::StartsWith("80 ranks need "), HasSubstr(option)));
     limits.*limit = std::stoull(capacity.requirement.substr(std::strlen("80 ranks need ")));

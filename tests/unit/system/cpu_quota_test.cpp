@@ -1,4 +1,4 @@
-#include "system/cpu_quota.hpp"
+#include "system/control_group.hpp"
 
 #include <gtest/gtest.h>
 
