@@ -206,7 +206,7 @@ std::optional<MoveRequest> MoveRequester::request_rebalancing(Nanoseconds now, c
   MoveRequest request = describe_remaining_steps(progress);
   request.is_in_stage = phase_.is_in_stage;
   const bool has_work = request.remaining_ns > estimate_move_cost(host_count_);
-  const bool is_rate_known = history_ && history_->get_duration() >= kWarmUpNs;
+  const bool is_rate_known = history_ && history_->get_duration() >= kWarmUpNs + compute_extra_delay(host_count_);
   request.idle_host_ids = list_eligible_hosts(now);
   std::erase_if(request.idle_host_ids, [&](int host_id) {
     return host_id >= kFirstAddedHostId ? !has_work && !phase_.is_in_stage

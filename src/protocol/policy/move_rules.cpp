@@ -3,6 +3,8 @@
 #include <numeric>
 #include <span>
 
+#include "base/job_scale.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -79,7 +81,10 @@ bool is_eviction_enabled(const Membership& membership, Relocation relocation) {
          !membership.initial_rank_counts.empty();
 }
 
-Nanoseconds estimate_move_cost(int host_count) { return kMoveCostNs + host_count * kMoveCostPerHostNs; }
+// In a large job, each of the calls of a checkpoint and a recovery waits for some late host.
+Nanoseconds estimate_move_cost(int host_count) {
+  return kMoveCostNs + host_count * kMoveCostPerHostNs + compute_extra_delay(host_count);
+}
 
 bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanoseconds cost_ns) {
   return time_factor < 1 && static_cast<double>(remaining_ns) * (1 - time_factor) > static_cast<double>(cost_ns);
@@ -179,17 +184,20 @@ std::optional<Membership> evict_failed_disks(const Membership& current, const Po
   return evict_hosts(current, state, stop_poll_result, host_ids, EvictionReason::kFailedDisk);
 }
 
-std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
-                                          const PollResult& poll_result) {
-  const MoveRequest* request = nullptr;
+std::optional<MoveRequest> find_rebalancing_request(const PollResult& poll_result) {
+  std::optional<MoveRequest> request;
   bool has_slow_host = false;
   for (const HostResponse* response : poll_result.hosts) {
     const SpeedReport& speed = response->state.condition.speed;
     has_slow_host |= speed.suspected_slowness.has_value();
-    if (speed.move_request && !speed.move_request->idle_host_ids.empty()) request = &*speed.move_request;
+    if (speed.move_request && !speed.move_request->idle_host_ids.empty()) request = speed.move_request;
   }
-  if (request == nullptr || !poll_result.silent_hosts.empty() || (has_slow_host && !request->is_required))
-    return std::nullopt;
+  return request && (request->is_required || !has_slow_host) ? request : std::nullopt;
+}
+
+std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
+                                          const PollResult& poll_result, const std::optional<MoveRequest>& request) {
+  if (!request || !poll_result.silent_hosts.empty()) return std::nullopt;
   ResponseList idle_hosts = list_usable_spares(state, poll_result, request->is_required);
   std::erase_if(idle_hosts, [&](const HostResponse* host) {
     return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;

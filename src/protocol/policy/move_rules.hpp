@@ -41,9 +41,12 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
 std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
                                              const PollResult& poll_result);
 
-// The placement in which the idle hosts of the poll result's requests have ranks. Returns nullopt if a host with ranks
-// is silent. Unless the move is required, it does so too if a host is slow, or if the move saves no time.
+// A request to give ranks to idle hosts. Returns nullopt if a host may be slow, unless the move is required.
+std::optional<MoveRequest> find_rebalancing_request(const PollResult& poll_result);
+
+// The placement in which the idle hosts of `request` have ranks. Returns nullopt if a host with ranks is silent, or if
+// the move is optional and saves no time.
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
-                                          const PollResult& poll_result);
+                                          const PollResult& poll_result, const std::optional<MoveRequest>& request);
 
 }  // namespace rankscan::protocol

@@ -66,7 +66,8 @@ std::optional<Membership> build_required_move(const Membership& current, const P
     return request && request->is_required;
   };
   if (std::ranges::none_of(poll_result.hosts, requires_move)) return std::nullopt;
-  std::optional<Membership> placement = rebalance_ranks(current, state, poll_result);
+  std::optional<Membership> placement =
+      rebalance_ranks(current, state, poll_result, find_rebalancing_request(poll_result));
   const auto keeps_ranks = [&](const Peer& peer) { return placement->find_host(peer.host_id).has_value(); };
   return placement && std::ranges::all_of(current.hosts, keeps_ranks) ? placement : std::nullopt;
 }
@@ -259,7 +260,7 @@ bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision&
   std::optional<Membership> placement = evict_failed_disks(membership_, state_, poll_result);
   if (!placement && may_choose) placement = recall_draining_hosts(membership_, state_, poll_result);
   if (!placement && may_choose) placement = evict_slow_hosts(membership_, state_, poll_result);
-  if (!placement && may_choose) placement = rebalance_ranks(membership_, state_, poll_result);
+  if (!placement && may_choose) placement = build_rebalancing(poll_result);
   if (!placement && stop_time_ == kNever && decision.directive.is_release_pending) {
     placement = build_required_move(membership_, state_, poll_result);
     decision.directive.is_move_required = placement.has_value();
@@ -270,6 +271,16 @@ bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision&
   }
   direct_move(poll_result, std::move(*placement), decision);
   return true;
+}
+
+// Ranks that have left their epoch for a move have paid for it. In a large job that takes seconds, in which the request
+// expires, or some host becomes suspect.
+std::optional<Membership> PlacementPolicy::build_rebalancing(const PollResult& poll_result) {
+  std::optional<MoveRequest> request = find_rebalancing_request(poll_result);
+  if (!request && !is_epoch_running(poll_result)) request = directed_request_;
+  std::optional<Membership> placement = rebalance_ranks(membership_, state_, poll_result, request);
+  if (placement && request && !request->is_required) directed_request_ = request;
+  return placement;
 }
 
 void PlacementPolicy::direct_move(const PollResult& poll_result, Membership placement, PolicyDecision& decision) {

@@ -38,6 +38,7 @@ class PlacementPolicy {
   // Directs the ranks to leave the epoch, and proposes `placement` once they have.
   void direct_move(const PollResult& poll_result, Membership placement, PolicyDecision& decision);
   [[nodiscard]] bool may_late_hosts_allow_drain(PollResult poll_result) const;
+  std::optional<Membership> build_rebalancing(const PollResult& poll_result);
   std::optional<Membership> build_takeover(const PollResult& poll_result, Nanoseconds takeover_after_ns);
   // Also makes a later `time` a deadline.
   bool has_reached(Nanoseconds time);
@@ -51,6 +52,7 @@ class PlacementPolicy {
   std::map<int, std::set<std::uint64_t>> new_incarnations_;  // By host identifier: those that the membership lacks.
   std::map<int, Nanoseconds> earlier_silences_;  // Membership::policy's silent hosts that have not responded since.
   std::set<int> draining_ids_;
+  std::optional<MoveRequest> directed_request_;  // The latest optional rebalancing for which a drain was directed.
   bool lacks_room_ = false;
   bool needs_draining_hosts_ = false;        // See JobDirective.
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.

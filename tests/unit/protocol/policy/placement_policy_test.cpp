@@ -447,5 +447,17 @@ TEST_F(Policy, AReturnedHostGainsLessInAStageThanInALoop) {
   }
 }
 
+TEST_F(Policy, ARebalancingForWhichTheRanksHaveLeftTheirEpochIsNotAbandoned) {
+  set_placement(membership, {0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 2, 2, 3, 3});
+  membership.hosts.pop_back();
+  get_condition(0).speed.move_request = {.idle_host_ids = {4}, .remaining_ns = 30 * kSecondNs};
+  ASSERT_EQ(decide_after(0).directive.action, JobAction::kDrain);
+  get_condition(0).speed.move_request.reset();
+  get_condition(1).speed.suspected_slowness = EvictionReason::kSlowNetwork;
+  EXPECT_FALSE(decide_after(kSecondNs).placement);
+  leave_epoch();
+  EXPECT_EQ(decide_after(5 * kSecondNs).placement.value_or(membership).list_ranks(4).size(), kRanksPerHost);
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
