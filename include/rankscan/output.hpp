@@ -69,7 +69,8 @@ struct OutputOptions {
   // of each host, so long metadata does not take memory in every rank.
   std::function<std::string()> make_metadata{};
   // If the final carry does not depend on the step count: the name of the entry of `identity` that repeats that count.
-  // A resume then supersedes a directory whose run differs only in it, instead of refusing it.
+  // A resume whose run is in one directory then supersedes another's run that differs only in it, and does not refuse
+  // it.
   std::string variable_step_count_name{};
 };
 

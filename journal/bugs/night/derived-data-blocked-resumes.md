@@ -31,7 +31,7 @@ the manifest is renamed, and all files stay. A reader takes the furthest attempt
 Files that were copied into another directory are therefore verified when they are opened.
 
 **A third cause,** which showed when the attempts also had other rank counts: the default of `--steps` depends on `-n`, and the step count is a part of the identity. Without `--steps` and a surcharge no book depends on it,
-so the replay names it as `variable_step_count_name`, and the job supersedes a run that differs only in it. It takes the count of the attempt with the greatest share of saved steps, instead of the greatest count.
+so the replay names it as `variable_step_count_name`, and a job that has a run supersedes one that differs only in it. It takes the count of the attempt with the greatest share of saved steps, instead of the greatest count.
 Readers still refuse such a mixture, and so does an export whose directory has the other attempt's export.
 
 **A wrong guess.** The reader first kept the other attempts' directories by path. The model disks of the unit tests all have one path.

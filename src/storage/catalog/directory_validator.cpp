@@ -319,7 +319,7 @@ bool DirectoryValidator::is_known_run(const LeaderReport& report, std::optional<
 bool DirectoryValidator::must_supersede(const LeaderReport& report, std::optional<RunStart> start) const {
   if (report.directory_key == 0) return false;
   if (!manifest_->has_program_identity()) return !is_known_run(report, start);
-  return report.has_other_step_count != 0 || (start && report.run_start.get_block_key() != start->get_block_key());
+  return start && report.run_start.get_block_key() != start->get_block_key();
 }
 
 // Throws unless this rank's directory is empty, or belongs to the run `start`.
@@ -343,8 +343,11 @@ void DirectoryValidator::check_directory(const Inspection& inspection, std::opti
         directory_->get_path(), kManifestName));
   }
   if (may_supersede && must_supersede(report, start)) return;
-  if (report.has_other_step_count != 0)
-    throw std::runtime_error(fmt::format("a concurrent job has started another run in {}", directory_->get_path()));
+  // Only an attempt that exists supersedes it, because a new one would discard a run that may be finished.
+  if (report.has_other_step_count != 0) {
+    throw std::runtime_error(fmt::format("{} belongs to another run: its step count is not {}", directory_->get_path(),
+                                         manifest_->step_count));
+  }
   if (has_manifest && start) check_same_start(report.run_start, *start, *manifest_, directory_->get_path());
 }
 

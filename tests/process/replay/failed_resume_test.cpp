@@ -88,6 +88,22 @@ TEST_F(Resume, ADirectoryOfAnAttemptWithAnotherDefaultStepCountIsIgnored) {
   EXPECT_THAT(run_on_machine(words + " -n 1 --steps 5").standard_error, testing::HasSubstr("belongs to another run"));
 }
 
+// The run appears after the launcher has looked for it, as that of a concurrent job does.
+TEST_F(Resume, AJobThatHasMissedTheStoredStepCountKeepsTheRun) {
+  if (!can_intercept_calls()) GTEST_SKIP() << "cannot intercept system calls";
+  const std::string words = "replay --generate 20000 --output output --resume";
+  get_output(run_on_machine(words + " -n 1"));
+  const std::map<std::string, std::size_t> files = hash_files(get_path(0, "output"));
+  set_fault({0}, {"block", "open", "/output/manifest.json", "replay-worker"});
+  rename(get_path(0, "output"), get_path(0, "absent"));
+  start_command(0, words + " -n 4");
+  ASSERT_TRUE(wait_for_fault());
+  rename(get_path(0, "absent"), get_path(0, "output"));
+  remove(get_marker_path());
+  EXPECT_THAT(wait_for_job().standard_error, testing::HasSubstr("belongs to another run"));
+  EXPECT_EQ(hash_files(get_path(0, "output")), files);
+}
+
 TEST_F(Resume, AReaderRefusesTwoIncompleteAttempts) {
   const std::string words = "replay -n 6 --generate 2000 --steps 10 --output output --output-copies 1";
   ASSERT_EQ(run_on_hosts({0, 1, 2}, words).exit_status, 0);
