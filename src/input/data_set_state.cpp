@@ -139,6 +139,12 @@ std::future<bool> DataSetState::start_verification(const detail::HostResources& 
   });
 }
 
+void DataSetState::start_claim_lock(const detail::HostResources& resources) {
+  if (!claim_) return;
+  get_worker(resources).submit_job(
+      [claim = claim_](const storage::Directory& directory) { return claim->acquire_lock(directory); });
+}
+
 std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set) {
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
   HostLayout layout = *placement->layout;
@@ -170,6 +176,7 @@ void DataSetState::remove(bool removes_directory) {
   const bool is_remembered = record_ && options_.is_durable;
   if (placement && !placement->layout->is_leader) {
     if (is_remembered) history_->add_removal(files_->get_path(), origin_id_, {}, {});
+    claim_.reset();
     return files_->clear_catalog();
   }
   if (registry_ && options_.is_durable) {

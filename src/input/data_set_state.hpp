@@ -94,6 +94,8 @@ class DataSetState {
   // On a leader: reads all its cells from the device, and marks the damaged files. The result is false if there are
   // any.
   [[nodiscard]] std::future<bool> start_verification(const detail::HostResources& resources);
+  // On a deputy: keeps the files of a temporary set claimed, so that no other job removes them if the leader dies.
+  void start_claim_lock(const detail::HostResources& resources);
   // On a leader: fetches the copies that the current placement lacks for `copy_count`, and that belong on this host.
   // The result is invalid if there are none. A fault only causes a warning. With `skips_hosts_without_set`, no copy is
   // planned for a host that does not serve the set.

@@ -201,6 +201,7 @@ void HostNetwork::apply_received_placement(DataSetState& set) {
     copies.reserve(placement.copies.size());
     for (const CopyReport& report : placement.copies) copies.push_back(report.get_copies());
     set.get_remote()->set_placement(election_.layout, std::move(copies), placement.partition_count);
+    if (election_.layout->is_deputy) set.start_claim_lock(election_.layout->own_host.resources);
   }
 }
 

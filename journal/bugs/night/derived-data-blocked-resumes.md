@@ -49,13 +49,14 @@ and a running job accepts a directory without one. Tests: `Resume.AJobContinuesI
 **On NFS** an exclusive rename is a link and a removal, and that removal could hit the manifest of a concurrent job. It is now a rename to a private name, which is undone if it has taken another file.
 `FileSystem.ARenameByLinkRemovesOnlyTheFileThatItHasLinked` shows the interleaving on a local disk; it was not run on NFS.
 
-## Conversions
+## Conversions and data sets
 
 | Bug | Cause | Fix | Test |
 |---|---|---|---|
 | O19: distributed shards could not be converted or extended | A task read only its own directory | The leaders open them as a data set, or import the shares of release 0.3, before the parse | `Resume.ShardsOnLocalDisks*`, `Resume.TheSharesOfAnEarlierRelease*` |
 | A `convert --nodes` that was killed between two commit records was refused | It never resumed | It resumes if a host has files without a record | `KeptFiles.AConversionThatWasKilled*` |
 | A job with `--nodes` replaced a concurrent job's events | It replaced any, in case a late host brought old ones | `replaces_other_set` now needs only the hosts that have the set, so each launcher decides by what it saw at its start | `ConcurrentReplay.AJobWithSeveralLaunchers*` |
+| A job removed another's temporary set while that set's leader was replaced | Only the leader locked the claim | The deputy locks it too, once the set is committed. A host with one rank, and a set inside `run_on_leaders`, still have only the leader's lock | `DataSetOrigin.ATemporarySetStaysClaimed*` |
 | A subgroup refused its own set after its mark | Only the job's marks reset the counts of calls | A subgroup with marks counts its own calls, under a key that differs for a later subgroup of the same members | `DataSetOrigin.ASubgroupThatReturnsToItsMark*` |
 
 ## The sweep

@@ -144,6 +144,11 @@ TEST_F(DataSetOrigin, AnotherJobRemovesUncommittedFilesOnlyOnceTheirWriterHasEnd
   }));
 }
 
+TEST_F(DataSetOrigin, ATemporarySetStaysClaimedWhileItsLeaderIsReplaced) {
+  run_scenario("replaced leader", "-n 2 --max-restarts 1");
+  EXPECT_TRUE(std::filesystem::exists(get_path("killed")));
+}
+
 TEST_F(DataSetOrigin, AReplacementThatFailsKeepsTheEarlierSet) {
   settings_["INPUT"] = "";
   start_job(3);

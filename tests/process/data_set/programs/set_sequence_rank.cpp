@@ -1,5 +1,9 @@
 // Programs that write several data sets or runs into one directory. SET_SCENARIO selects one. A rank prints "WRONG" if
 // it reads another call's data.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <cstring>
@@ -232,6 +236,29 @@ void write_temporary_sets(Communicator& job) {
   check_value(set, 7);
 }
 
+bool is_claim_locked() {
+  return std::ranges::any_of(std::filesystem::directory_iterator(kDirectory), [](const std::filesystem::path& path) {
+    if (path.extension() != ".claim") return false;
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    const bool is_locked = ::flock(descriptor, LOCK_EX | LOCK_NB) != 0;
+    ::close(descriptor);
+    return is_locked;
+  });
+}
+
+// No rank becomes the leader before the restarted one has made a call.
+void replace_leader_of_temporary_set(Communicator& job) {
+  if (std::filesystem::exists(std::filesystem::path(get_text("CONTROL")) / "killed")) {
+    for (int count = 0; count < 1000 && !is_claim_locked(); ++count) ::usleep(10'000);
+    if (!is_claim_locked()) std::puts("WRONG claim");
+  }
+  DataSetOptions options = make_options("shuffle");
+  options.is_durable = false;
+  const DataSet set = write_value(job, 7, options);
+  run_in_stage(job, "kill", [&] { kill_rank_once(job, 0); });
+  run_in_stage(job, "check", [&] { check_value(set, 7); });
+}
+
 // The second subgroup has the same members and marks, but must not get the first one's set.
 void repeat_set_after_mark_of_subgroup(Communicator& job) {
   for (const std::int64_t value : {1, 2}) {
@@ -264,6 +291,7 @@ int main() try {
       {"two opened sets", &open_two_sets},
       {"marks of a subgroup", &run_stages_under_marks_of_subgroup},
       {"set after a subgroup's mark", &repeat_set_after_mark_of_subgroup},
+      {"replaced leader", &replace_leader_of_temporary_set},
       {"last removal", &remove_last_set},
       {"subgroups in a stage", &repeat_stage_with_subgroups}};
   Communicator job = Communicator::connect();
