@@ -12,6 +12,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ from campaign_input import NightInput
 from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
 from disk_fault_job import EXIT_TIMEOUT_S, HOST_COUNT, MACHINES, DiskFault, DiskFaultJob, TinyAmendedInput
 from disk_fault_sweep import RANK_COUNT, STEP_COUNT, UNREACHED_INDEX
-from job import wait_until
+from job import Process, read_process_file, wait_until
 
 # All hosts are killed once the first reaches such an operation. "finished" is a night without a fault.
 KILL_POINTS = {"conversion": r"create\t.*output/events/.*\.cells", "steps": r"create\t.*output/commit-",
@@ -68,6 +69,18 @@ def copy_tree(source: Path, target: Path, keeps_target: bool = False) -> None:
         subprocess.run(["cp", "-aT", source, target], check=True)
 
 
+def stop_process_tree(process: Process) -> list[Process]:
+    """Returns the stopped processes, each after its descendants."""
+    process.send_signal(signal.SIGSTOP)
+    return [*(other for child in process.list_children() for other in stop_process_tree(child)), process]
+
+
+def has_closed_files(process: Process) -> bool:
+    """A zombie's other threads can still hold its sockets."""
+    status = read_process_file(process.pid, "status")
+    return not status or ("State:\tZ" in status and "Threads:\t1\n" in status)
+
+
 class DamageJob(DiskFaultJob):
     _has_gathered_files = False
     _is_shared = False
@@ -83,9 +96,13 @@ class DamageJob(DiskFaultJob):
         # Threads race, so a job can have fewer operations than the one that has given the index.
         wait_until(lambda: not self._launchers[0].is_running()
                    or (log.exists() and len(self.read_operations()) > case.kill_index), EXIT_TIMEOUT_S)
+        processes = [process for launcher in self._launchers for process in stop_process_tree(launcher.get_process())]
+        for process in processes:
+            process.send_signal(signal.SIGKILL)
         for launcher in self._launchers:
             launcher.kill()
-        return []
+        has_ended = wait_until(lambda: all(map(has_closed_files, processes)), EXIT_TIMEOUT_S)
+        return [] if has_ended else ["a killed process has not ended"]
 
     def list_files(self, machine: int) -> dict[Path, str]:
         """Returns the kind of each stored file."""
