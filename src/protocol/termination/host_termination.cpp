@@ -363,9 +363,15 @@ HostExit HostTermination::make_exit() const {
   if (phase_ != Phase::kRunning || has_stopped) {
     return {ExitCause::kSignal, make_stopped_outcome(), signal_};
   }
-  return {ExitCause::kFailure, is_failure(reason)
-                                   ? make_outcome(reason.value())
-                                   : JobOutcome{.message = "the hosts have not agreed on the outcome of the job"}};
+  if (is_failure(reason)) return {ExitCause::kFailure, make_outcome(reason.value())};
+  const std::optional<JobOutcome>& declared = formation_.get_declared_outcome();
+  if (declared && declared->is_complete() && !formation_.is_excluded()) {
+    return {ExitCause::kFailure,
+            {.message = fmt::format(
+                 "the job had finished its work, and this host then waited {} (--recover-timeout) for a majority",
+                 rankscan::format_duration(options_.recover_timeout_ns))}};
+  }
+  return {ExitCause::kFailure, {.message = "the hosts have not agreed on the outcome of the job"}};
 }
 
 bool HostTermination::is_job_ending() const {

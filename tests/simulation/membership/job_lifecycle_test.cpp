@@ -565,6 +565,19 @@ TEST(Outcome, ReachesAHostWhosePartitionHealsJustAfterTheEnd) {
   job.expect_completion({1, 2, 3});
 }
 
+TEST(Outcome, AHostThatIsCutOffAfterTheDeclarationSaysThatTheWorkIsFinished) {
+  RunningJob job(3);
+  for (const auto& [port, host] : job.get_hosts()) host->pause_ranks();
+  job.get_host(3).declare_job_complete();
+  ASSERT_TRUE(job.run_until([&] { return job.get_formation(3).is_declaration_replicated(); }));
+  job.isolate_hosts({3});
+  for (const std::uint16_t port : Ports{1, 2, 3}) job.get_host(port).end_ranks(make_complete());
+  ASSERT_TRUE(job.run_until_exited({1, 2, 3}, kRecoverTimeoutNs + 6 * kSecondNs));
+  job.expect_exit_status({1, 2}, 0);
+  job.expect_exit_status({3}, 1);
+  EXPECT_THAT(job.get_exits().at(3).message, HasSubstr("had finished its work, and this host then waited 5min"));
+}
+
 // The host at port 3 is lost, and starts again at each moment from the declaration until the others have exited.
 TEST(LateHost, LearnsWithinSecondsThatTheJobIsComplete) {
   for (const bool has_state : {false, true}) {
