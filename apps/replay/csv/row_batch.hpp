@@ -58,8 +58,8 @@ struct Amendment {
   std::string account{};
   std::string symbol{};
   std::optional<StatedPayment> payment{};  // Of a cancellation. The signs of its amount and charges say nothing.
-  std::uint64_t scope_hash =
-      0;  // With an undeclared key: for make_scoped_key(), or of a reversal for make_skipped_key().
+  // With an undeclared key: for make_scoped_key(), or of a reversal that is not hidden for make_skipped_key().
+  std::uint64_t scope_hash = 0;
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,

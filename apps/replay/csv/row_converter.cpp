@@ -369,6 +369,11 @@ void RowConverter::add_omitted_key(const RowMeaning& meaning, RowBatch& batch) t
 }
 
 void RowConverter::add_skipped_key(RowBatch& batch) try {
+  // A feed may announce a reversal, or copy it, in a row that a filter omits.
+  for (const std::size_t column : binding_.get_columns(Role::kAction)) {
+    const std::optional<RowMeaning> meaning = find_code_meaning(fields_[column], binding_.columns[column], schema_);
+    if (meaning && (meaning->action == RowAction::kCancel || meaning->action == RowAction::kReverse)) return;
+  }
   batch.omitted_keys.push_back(make_skipped_key(keys_.read_key(fields_, Role::kKey), hash_book_of_key()));
 } catch (const InputError&) {
   return;

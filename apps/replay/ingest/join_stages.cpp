@@ -1,13 +1,12 @@
 #include "replay/ingest/join_stages.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <bit>
 #include <span>
 #include <utility>
 
 #include "base/assert.hpp"
+#include "replay/ingest/omitted_key_stages.hpp"
 #include "replay/reconciliation/file_boundaries.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_runs.hpp"
@@ -15,11 +14,12 @@
 namespace rankscan::replay {
 namespace {
 
-// The channels of what each sort of the join writes. The last two have a partition for each block.
+// The channels of what each sort of the join writes. The third and the fourth have a partition for each block.
 constexpr std::size_t kTradeChannel = 0;
 constexpr std::size_t kLinkChannel = 1;
 constexpr std::size_t kEditChannel = 2;
 constexpr std::size_t kUnsentRowChannel = 3;  // A copy of the links of the kind kTradeOfUnsentRow.
+constexpr std::size_t kKeyCheckChannel = 4;   // Only if InputLayout::may_omit_rows().
 
 constexpr std::uint64_t kEncodedRowBytes = 192;
 
@@ -143,7 +143,7 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, std::
 
 // The block's partition has the keys of all amendments with the values in its ranges.
 EditedBlock join_block(ParsedInput& input, const Shuffle& candidates, std::size_t block_index,
-                       const TaskContext& context) {
+                       const TaskContext& context, const std::function<void(const OmittedKeyCheck&)>& add_key_check) {
   const InputLayout& layout = input.get_layout();
   ExternalSorter<KeyUse> uses(layout.limits);
   std::vector<std::uint32_t> key_values;
@@ -179,7 +179,8 @@ EditedBlock join_block(ParsedInput& input, const Shuffle& candidates, std::size_
                             block.edits.push_back(edit);
                           },
                           {},  // Only an indirect amendment has a link.
-                          [&](const TradeRow& row) { trade_rows.add_record(TradeRow(row)); }};
+                          [&](const TradeRow& row) { trade_rows.add_record(TradeRow(row)); },
+                          add_key_check};
   block.join_summary = resolve_keys(layout, uses, output);
   trade_rows.finish_input();
   block.join_summary.add_summary(amend_trades(layout, trade_rows, output));
@@ -257,24 +258,25 @@ class JoinStages {
   template <typename Function>
   Shuffle run_sort(const Stage& stage, ShuffleRetention retention, const Function& sort_rows) {
     const std::size_t block_count = layout_.blocks.size();
-    auto [summaries, shuffle] = stages_.write_shuffle(
-        stage, {{partition_count_, partition_count_, block_count, block_count}, byte_count_}, retention,
-        [&](ShuffleWriter& writer) {
-          const auto send_to_block = [&](std::size_t channel, const auto& record) {
-            const auto block = std::ranges::upper_bound(layout_.blocks, record.row_index, {},
-                                                        [](const LayoutBlock& entry) { return entry.rows.end; });
-            writer.append_record(channel, block - layout_.blocks.begin(), record);
-          };
-          const auto partition = static_cast<std::uint32_t>(writer.get_task_index());
-          const auto add_link = [&](const ChainLink& link) {
-            writer.send_record(kLinkChannel, link);
-            if (link.kind == ChainLink::Kind::kTradeOfUnsentRow) send_to_block(kUnsentRowChannel, link);
-          };
-          return sort_rows(
-              writer.get_context(),
-              JoinOutput{std::bind_front(send_to_block, kEditChannel), add_link,
-                         [&](const TradeRow& row) { writer.append_record(kTradeChannel, partition, row); }, partition});
-        });
+    ShuffleSize size{{partition_count_, partition_count_, block_count, block_count}, byte_count_};
+    if (layout_.may_omit_rows()) size.partition_counts.push_back(partition_count_);
+    auto [summaries, shuffle] = stages_.write_shuffle(stage, std::move(size), retention, [&](ShuffleWriter& writer) {
+      const auto send_to_block = [&](std::size_t channel, const auto& record) {
+        const auto block = std::ranges::upper_bound(layout_.blocks, record.row_index, {},
+                                                    [](const LayoutBlock& entry) { return entry.rows.end; });
+        writer.append_record(channel, block - layout_.blocks.begin(), record);
+      };
+      const auto partition = static_cast<std::uint32_t>(writer.get_task_index());
+      const auto add_link = [&](const ChainLink& link) {
+        writer.send_record(kLinkChannel, link);
+        if (link.kind == ChainLink::Kind::kTradeOfUnsentRow) send_to_block(kUnsentRowChannel, link);
+      };
+      return sort_rows(
+          writer.get_context(),
+          JoinOutput{std::bind_front(send_to_block, kEditChannel), add_link,
+                     [&](const TradeRow& row) { writer.append_record(kTradeChannel, partition, row); },
+                     [&](const OmittedKeyCheck& check) { writer.send_record(kKeyCheckChannel, check); }, partition});
+    });
     result_.summary.has_unresolved_link = false;  // This sort has replaced the links.
     for (const JoinSummary& summary : summaries) result_.summary.add_summary(summary);
     return std::move(shuffle);
@@ -345,7 +347,7 @@ class JoinStages {
 
 EditedBlock JoinedRows::open_block(ParsedInput& input, std::size_t block_index, const TaskContext& context) const {
   if (block_candidates && block_candidates->shuffle)
-    return join_block(input, *block_candidates->shuffle, block_index, context);
+    return join_block(input, *block_candidates->shuffle, block_index, context, [](const OmittedKeyCheck&) {});
   std::vector<RowEdit> edits;
   for (const Shuffle& shuffle : shuffles) {
     shuffle.visit_records<RowEdit>(kEditChannel, block_index, context,
@@ -361,54 +363,21 @@ JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candida
   return join.join_rows(std::move(candidates));
 }
 
-EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary) {
-  std::vector<UnmatchedAmendment> corrections = std::exchange(summary.omitted_corrections, {});
-  std::vector<HiddenConflict> conflicts = std::exchange(summary.scoped_conflicts, {});
-  std::vector<UnmatchedAmendment> reversals = std::exchange(summary.unmatched_reversals, {});
-  if (corrections.empty() && conflicts.empty() && reversals.empty()) return {};
-  std::ranges::sort(reversals, {}, &UnmatchedAmendment::row_index);
-  std::ranges::sort(corrections, {}, &UnmatchedAmendment::row_index);
-  std::ranges::sort(conflicts, {}, &HiddenConflict::row_index);
-  std::vector<std::string> scoped_keys;
-  scoped_keys.reserve(conflicts.size());  // key_indices refers to its elements.
-  KeyIndices key_indices;
-  for (const HiddenConflict& conflict : conflicts) {
-    scoped_keys.push_back(make_scoped_key(conflict.referenced_key, conflict.scope_hash.value_or(0)));
-    key_indices.emplace(scoped_keys.back(), static_cast<std::uint32_t>(key_indices.size()));
+EarliestError check_omitted_amendments(StageRunner& stages, ParsedInput& input, const JoinedRows& rows) {
+  if (rows.summary.key_check_count == 0) return {};
+  if (!rows.block_candidates || !rows.block_candidates->shuffle) {
+    return check_omitted_keys(stages, input, rows.shuffles.front(), kKeyCheckChannel);
   }
-  for (const auto* const amendments : {&corrections, &reversals}) {
-    for (const UnmatchedAmendment& amendment : *amendments) {
-      key_indices.emplace(amendment.referenced_key, static_cast<std::uint32_t>(key_indices.size()));
-    }
-  }
-  const std::vector<bool> is_found = input.find_omitted_keys(key_indices);
-  EarliestError error;
-  for (std::size_t index = 0; index < conflicts.size(); ++index) {
-    if (is_found[key_indices.at(scoped_keys[index])]) continue;
-    const HiddenConflict& conflict = conflicts[index];
-    error.report_error(conflict.row_index, [&] { return describe_conflict(input.get_layout(), conflict); });
-  }
-  for (const UnmatchedAmendment& correction : corrections) {
-    if (is_found[key_indices.at(correction.referenced_key)]) continue;
-    error.report_error(correction.row_index, [&] {
-      return fmt::format(
-          "{}: the correction refers to the key {}, but no trade of the omitted books has it, so it may move a trade "
-          "out of a book that the filters select. If that trade is of an earlier night, correct it by a reversal and a "
-          "new trade; otherwise declare the key",
-          input.get_layout().describe_row(correction.source), quote_key(correction.referenced_key));
-    });
-  }
-  for (const UnmatchedAmendment& reversal : reversals) {
-    if (!is_found[key_indices.at(reversal.referenced_key)]) continue;
-    error.report_error(reversal.row_index, [&] {
-      return fmt::format(
-          "{}: the reversal refers to the key of a row that a filter or its action skips; skip the reversal too. If "
-          "its trade is of an earlier night, declare that trade's time with the role original-time, or pass "
-          "--duplicates keep",
-          input.get_layout().describe_row(reversal.source));
-    });
-  }
-  return error;
+  const InputLayout& layout = input.get_layout();
+  const Shuffle& candidates = *rows.block_candidates->shuffle;
+  const std::uint64_t byte_count = rows.summary.key_check_count * kEncodedRowBytes;
+  const Shuffle checks = stages.send_shuffle(
+      input.make_block_stage("send amendments", layout.list_block_indices()),
+      {{count_partitions(byte_count, layout.limits.partition_bytes)}, byte_count}, [&](ShuffleWriter& writer) {
+        join_block(input, candidates, writer.get_task_index(), writer.get_context(),
+                   [&](const OmittedKeyCheck& check) { writer.send_record(0, check); });
+      });
+  return check_omitted_keys(stages, input, checks, 0);
 }
 
 // The two files of a boundary may be on different hosts, so their blocks pass through a shuffle.

@@ -25,8 +25,7 @@ struct JoinedRows {
 // Collective. Compares consecutive files that have rows without keys.
 [[nodiscard]] EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input);
 
-// Collective. Reports the first of the omitted corrections and scoped conflicts of `summary` whose trade is not among
-// the omitted rows. That trade is a kept one or of an earlier night, so the amendment may change a selected book.
-[[nodiscard]] EarliestError check_omitted_amendments(ParsedInput& input, JoinSummary& summary);
+// Collective. Reports the first refusal by an OmittedKeyCheck of the join. `rows.summary` includes those of the blocks.
+[[nodiscard]] EarliestError check_omitted_amendments(StageRunner& stages, ParsedInput& input, const JoinedRows& rows);
 
 }  // namespace rankscan::replay

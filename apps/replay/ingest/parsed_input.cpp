@@ -235,7 +235,7 @@ std::string ParsedInput::finish_file(const std::string& path, const FileSummary&
     return fmt::format("{}: {}", path, error.what());
   }
   skipped_row_count_ += summary.skipped_row_count;
-  layout_.has_skipped_rows = skipped_row_count_ > 0 || !plan_.schema.filters.empty();
+  layout_.has_skipped_rows = skipped_row_count_ > 0;
   if (summary.footer_line != 0) {
     input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", path, summary.footer_line));
   }
@@ -268,38 +268,34 @@ RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& con
   return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context, passes);
 }
 
-std::vector<bool> ParsedInput::find_omitted_keys(const KeyIndices& key_indices) {
+Shuffle ParsedInput::send_omitted_keys(std::size_t partition_count,
+                                       const std::function<void(std::string_view, ShuffleWriter&)>& send_key) {
   const auto get_file = [this](std::size_t task) -> const InputFile& {
     return plan_.files[spool_.get_part(text_part_ids_[task]).file_index].input;
   };
-  Stage stage{"find omitted trades", {}, [&](std::size_t task) {
+  Stage stage{"find omitted trades", {}, [this, get_file](std::size_t task) {
                 return is_file_available(get_file(task), stages_.has_one_host()) ? TaskLocality::kAvailable
                                                                                  : TaskLocality::kUnavailable;
               }};
   for (std::size_t task = 0; task < text_part_ids_.size(); ++task) {
     stage.tasks.push_back({get_file(task).path, spool_.estimate_row_count(text_part_ids_[task]) + 1});
   }
-  const auto find_keys = [&](const TaskContext& context) {
+  const auto find_keys = [this, send_key](ShuffleWriter& writer) {
+    const TaskContext& context = writer.get_context();
     const Part& part = spool_.get_part(text_part_ids_[context.task_index]);
-    std::vector<std::uint32_t> indices;
     const auto add_keys = [&](RowBatch& batch, std::span<const SourceRow> /*source_rows*/) {
       check_stop_request(context);
       for (std::size_t index = 0; index < batch.omitted_keys.size(); ++index) {
-        const auto entry = key_indices.find(batch.omitted_keys[index]);
-        if (entry != key_indices.end()) indices.push_back(entry->second);
+        send_key(batch.omitted_keys[index], writer);
       }
     };
     static_cast<void>(parse_part(plan_.files[part.file_index], part, input_.schema,
                                  {.chunk_bytes = plan_.limits.chunk_bytes, .collects_omitted_keys = true}, add_keys,
                                  {}));
     static_cast<void>(spool_.verify_local_copy(part.file_index));
-    return indices;
   };
-  std::vector<bool> is_found(key_indices.size());
-  for (const std::vector<std::uint32_t>& indices : stages_.run_stage(stage, find_keys)) {
-    for (const std::uint32_t index : indices) is_found.at(index) = true;
-  }
-  return is_found;
+  constexpr std::uint64_t kEncodedKeyBytes = 32;  // All skipped rows may have one key.
+  return stages_.send_shuffle(stage, {{partition_count}, skipped_row_count_ * kEncodedKeyBytes}, find_keys);
 }
 
 }  // namespace rankscan::replay

@@ -8,7 +8,6 @@
 #include <string>
 #include <string_view>
 #include <tuple>
-#include <unordered_map>
 #include <vector>
 
 #include "replay/ingest/copy_comparison.hpp"
@@ -47,8 +46,6 @@ struct NameUse {
 };
 
 // It is not movable, because the tasks of its shuffles refer to it.
-using KeyIndices = std::unordered_map<std::string_view, std::uint32_t>;  // The indices count from 0.
-
 class ParsedInput {
  public:
   // Collective. Both arguments outlive the object. It completes the versions of `plan`.
@@ -76,9 +73,10 @@ class ParsedInput {
   [[nodiscard]] RowBlock open_block(std::size_t block_index, const TaskContext& context,
                                     BlockPasses passes = BlockPasses::kOne);
 
-  // Collective. Returns, by index, whether RowBatch::omitted_keys has each key. It parses the files again,
-  // because no block has such rows.
-  [[nodiscard]] std::vector<bool> find_omitted_keys(const KeyIndices& key_indices);
+  // Collective. Passes each element of RowBatch::omitted_keys to `send_key`, which writes to the result's only channel.
+  // It parses the files again, because no block has such rows.
+  [[nodiscard]] Shuffle send_omitted_keys(std::size_t partition_count,
+                                          const std::function<void(std::string_view, ShuffleWriter&)>& send_key);
 
  private:
   struct FileProgress;

@@ -24,6 +24,18 @@ void report_counts(const TradeInput& input, DuplicatePolicy policy, const JoinCo
   }
 }
 
+EarliestError check_reinstatements(StageRunner& stages, const FinalBlocks& blocks,
+                                   const std::vector<RestoredRange>& ranges) {
+  EarliestError error;
+  if (ranges.empty()) return error;
+  const auto check_block = [&](const TaskContext& context) {
+    return check_restored_ranges(blocks.open_block(context.task_index, context), ranges);
+  };
+  const Stage stage = blocks.make_stage("check reinstatements", blocks.layout.list_block_indices());
+  for (const EarliestError& found : stages.run_stage(stage, check_block)) error.add_error(found);
+  return error;
+}
+
 }  // namespace
 
 ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
@@ -41,8 +53,9 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
   joined_.summary.add_summary(events.join_summary);
   // After a read error, the rest of the input may have the trade.
   if (!parsed_.get_error().has_error()) {
-    error_.add_error(check_omitted_amendments(parsed_, joined_.summary));
+    error_.add_error(check_omitted_amendments(stages, parsed_, joined_));
   }
+  if (!error_.has_error()) error_ = check_reinstatements(stages, blocks_, joined_.summary.restored_ranges);
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);
     events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), ShuffleRetention::kRecomputed, {},

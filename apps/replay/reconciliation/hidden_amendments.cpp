@@ -71,7 +71,10 @@ void HiddenAmendmentCheck::add_hidden_row(const Row& row) {
     return;
   }
   if (layout_.schema.reinstates_cancelled_trades && removes_trade(amendment.hidden)) {
-    omitted_removals_.insert_or_assign(make_scope(book_name, amendment.is_sale), conflict);
+    HiddenConflict& removal = omitted_removals_[make_scope(book_name, amendment.is_sale)] = conflict;
+    removal.precedes_trade = true;
+    // The reversal of an earlier night's trade leaves nothing to restore.
+    if (amendment.hidden == HiddenAmendment::kReversal) removal.scope_hash = amendment.scope_hash;
   }
   // A reversal needs no trade in its book.
   if (amendment.hidden == HiddenAmendment::kReversal && amendment.has_side && !book_name.empty()) return;

@@ -19,15 +19,18 @@ namespace rankscan::replay {
 struct HiddenConflict {
   std::string referenced_key;
   std::uint64_t row_index = 0;
-  SourceRow source;        // Of the amendment.
-  SourceRow trade_source;  // Of the kept trade or correction that it may name.
+  SourceRow source{};        // Of the amendment.
+  SourceRow trade_source{};  // Of the kept trade or correction that it may name.
   HiddenAmendment hidden = HiddenAmendment::kNone;
   // Set if the amendment states another book than that trade. It is then no conflict if an omitted row defines the key
   // in this scope.
-  std::optional<std::uint64_t> scope_hash;
+  std::optional<std::uint64_t> scope_hash{};
+  // The kept row follows it. With a scope_hash it is a reversal, and a conflict only if an omitted row defines the key.
+  bool precedes_trade = false;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.referenced_key, self.row_index, self.source, self.trade_source, self.hidden, self.scope_hash);
+    return std::tie(self.referenced_key, self.row_index, self.source, self.trade_source, self.hidden, self.scope_hash,
+                    self.precedes_trade);
   }
 };
 

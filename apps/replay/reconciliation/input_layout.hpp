@@ -46,9 +46,10 @@ struct InputLayout {
   std::vector<LayoutBlock> blocks{};
   std::vector<std::string> source_files{};
   std::size_t kept_column_count = 0;
-  bool has_skipped_rows = false;  // Some row has the action kSkip, or the schema has filters.
+  bool has_skipped_rows = false;  // In a complete file.
   BookNumbering books{schema.symbol_case};
 
+  [[nodiscard]] bool may_omit_rows() const noexcept { return has_skipped_rows || !schema.filters.empty(); }
   [[nodiscard]] std::uint64_t get_row_count() const noexcept { return blocks.empty() ? 0 : blocks.back().rows.end; }
   [[nodiscard]] std::span<const LayoutBlock> get_blocks(const LayoutFile& file) const noexcept {
     return std::span(blocks).subspan(file.first_block, file.end_block - file.first_block);

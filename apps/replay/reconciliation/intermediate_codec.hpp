@@ -11,7 +11,7 @@
 namespace rankscan::replay {
 
 // It changes with anything that tasks store or compute for each other, so that no job resumes from another release's.
-inline constexpr std::uint64_t kIntermediateVersion = 10;
+inline constexpr std::uint64_t kIntermediateVersion = 11;
 
 [[noreturn]] inline void throw_corrupt_intermediate() {
   throw std::system_error(std::make_error_code(std::errc::io_error), "temporary data of the conversion is corrupt");

@@ -18,8 +18,9 @@
 
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/external_sorter.hpp"
-#include "replay/reconciliation/hidden_amendments.hpp"
 #include "replay/reconciliation/input_layout.hpp"
+#include "replay/reconciliation/omitted_key_check.hpp"
+#include "replay/reconciliation/restored_ranges.hpp"
 
 namespace rankscan::replay {
 
@@ -94,15 +95,6 @@ struct JoinCounts {
   }
 };
 
-// An amendment whose trade is not among the rows that the filters select.
-struct UnmatchedAmendment {
-  std::string referenced_key;
-  std::uint64_t row_index = 0;
-  SourceRow source;
-
-  static auto get_fields(auto& self) { return std::tie(self.referenced_key, self.row_index, self.source); }
-};
-
 // What one partition of a sort has found.
 struct JoinSummary {
   JoinCounts counts;
@@ -110,14 +102,13 @@ struct JoinSummary {
   bool has_unresolved_link = false;  // The links need another round.
   bool has_unsent_row = false;       // A link is of the kind kTradeOfUnsentRow.
   EarliestError error;
-  std::vector<UnmatchedAmendment> omitted_corrections;  // Into an omitted book.
-  std::vector<UnmatchedAmendment> unmatched_reversals;  // They are booked. Each key is of make_skipped_key.
-  std::vector<HiddenConflict> scoped_conflicts;         // Each has a scope_hash.
+  std::uint64_t key_check_count = 0;  // Of the calls of JoinOutput::add_key_check.
+  std::vector<RestoredRange> restored_ranges;
 
   void add_summary(const JoinSummary& other);
   static auto get_fields(auto& self) {
     return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.has_unsent_row, self.error,
-                    self.omitted_corrections, self.unmatched_reversals, self.scoped_conflicts);
+                    self.key_check_count, self.restored_ranges);
   }
 };
 
@@ -126,6 +117,7 @@ struct JoinOutput {
   std::function<void(const RowEdit&)> add_edit;
   std::function<void(const ChainLink&)> add_link;
   std::function<void(const TradeRow&)> add_trade_row;
+  std::function<void(const OmittedKeyCheck&)> add_key_check;  // Only the first sort calls it.
   // Of the first sort, and so of the third for its trades. Their rows then need not be divided again.
   std::uint32_t partition = 0;
 };

@@ -136,19 +136,51 @@ TEST(AmbiguousReinstatement, ItIsInAnotherFileAndOnALaterDay) {
             6 * kPriceScale);
 }
 
-// Both see journal/bugs/input/amendments-depended-on-the-division.md.
-TEST(KnownIssueChainOfOneDay, AReinstatementAfterASplitGivesThePositionOfOneReplay) {
-  const Schema schema = make_reinstating_schema();
-  const std::vector texts{make_file(kCancelledTrade), make_file({"1,N,@13 13:00,,A,X,buy,100,6"})};
-  const auto get_position = [](const std::string& closing) {
-    return static_cast<std::int64_t>(parse_closing_text(closing).at(0).state[kPosition] / kQuantityScale);
+TEST(AmbiguousReinstatement, ItIsInALaterFileThanASplitAfterItsTrade) {
+  const std::string reinstatement = "1,N,@13 13:00,,A,X,buy,100,6";
+  const std::string pattern = "line .: the event lies between a cancelled trade and its reinstatement";
+  Schema schema = make_reinstating_schema();
+  const auto make_split = [](std::string_view time, char account = 'A') {
+    return fmt::format("2,N,@13 {},,{},X,split,2,", time, account);
   };
-  const std::int64_t chained_position =
-      get_position(replay_night(replay_night("", {texts[0]}, schema), {texts[1]}, schema));
-  const std::int64_t position = get_position(replay_night("", texts, schema));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chained_position, position), "200");
+  for (const bool merges : {false, true}) {
+    schema.merges_by_time = merges;
+    expect_refusal({make_file(kCancelledTrade), make_file({reinstatement})}, pattern, schema);
+    expect_refusal(
+        {make_file({kTrade}), make_file({"1,R,@13 10:30,,A,X,buy,100,5", make_split("11:00"), reinstatement})}, pattern,
+        schema);
+    const std::string& cancellation = kCancelledTrade[2];
+    for (const std::vector<std::string>& texts :
+         {std::vector{make_file({make_split("09:00"), kTrade, cancellation}), make_file({reinstatement})},
+          {make_file({kTrade, cancellation}), make_file({reinstatement, make_split("14:00")})},
+          {make_file({kTrade, make_split("11:00", 'B'), cancellation}), make_file({reinstatement})},
+          {make_file({kTrade, make_split("11:00")}), make_file({cancellation, reinstatement})}}) {
+      EXPECT_THAT(convert_events(texts, schema), SizeIs(2)) << texts[0];
+    }
+  }
+  expect_refusal(
+      {make_file({make_split("11:00")}), make_file({kTrade, kCancelledTrade[2]}), make_file({reinstatement})}, pattern,
+      schema);
 }
 
+TEST(AmbiguousReinstatement, AFilterOmitsAReversalOnlyIfItsTradeIsOfAnEarlierNight) {
+  Schema schema = make_reinstating_schema();
+  schema.filters = {{"account", "A"}};
+  const std::vector<std::string> rows{"1,R,@13 12:00,,B,X,buy,100,5", "1,N,@13 12:01,,A,X,buy,100,5"};
+  EXPECT_THAT(convert_events({make_file(rows)}, schema), SizeIs(1));
+  expect_refusal({make_file({"1,N,@13 10:00,,B,X,buy,100,5", rows[0], rows[1]})},
+                 "line 3: a filter omits this cancellation", schema);
+}
+
+TEST(AmbiguousReversal, AnExcludedCopyOfItIsNoTrade) {
+  Schema schema = make_schema();
+  schema.declare_column("status", Role::kAction).codes = {{"final", std::nullopt, RowAction::kBook}};
+  schema.filters = {{"status", "pending", true}};
+  const std::string reversal = "1,R,@13 12:00,,A,X,buy,100,5,";
+  EXPECT_THAT(convert_events({make_file({reversal + "pending", reversal + "final"}, ",status")}, schema), SizeIs(1));
+}
+
+// See journal/bugs/input/amendments-depended-on-the-division.md.
 TEST(KnownIssueMergedChain, AReversalAtItsTradesTimeGivesTheHashesOfOneReplay) {
   Schema schema = make_schema();
   schema.merges_by_time = true;
