@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/value_comparison.hpp"
@@ -13,7 +14,10 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kMaxCachedValueCount = 4096;  // A filtered column may have any number of values.
+// A filtered column may have any number of values. These limits admit the accounts or symbols of all books.
+constexpr std::size_t kMaxCachedValueCount = 80'000;
+constexpr std::size_t kMaxCachedBytes = 8 << 20;
+static_assert(kMaxCachedValueCount > kMaxBookCount);
 constexpr RoleSet kCodedRoles{Role::kSide, Role::kAction};
 // A filter on one of these, or on a key scope, usually omits a trade together with its amendments.
 constexpr RoleSet kBookRoles{Role::kSymbol, Role::kAccount, Role::kCurrency};
@@ -50,15 +54,6 @@ bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
   total.side = part.side ? part.side : total.side;
   total.action = part.action == RowAction::kBook ? total.action : part.action;
   return is_consistent;
-}
-
-bool is_single_letter(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xC0) != 0x80; }) <= 1;
-}
-
-// Letter case distinguishes single letters, as it does in FIX, and codes that are declared in two cases.
-bool is_same_code(std::string_view value, std::string_view code) {
-  return value == code || (!is_single_letter(value) && equals_in_any_case(value, code));
 }
 
 const Code* find_declared_code(std::string_view value, const std::vector<Code>& codes) {
@@ -176,6 +171,7 @@ CodeReader::CodeReader(const ColumnBinding& binding, const Schema& schema) : bin
         !column.filters.empty() || column.declaration.roles.empty()) {
       columns_.push_back({index});
     }
+    if (column.declaration.allowed_values) allowed_values_.emplace(&column, *column.declaration.allowed_values);
   }
 }
 
@@ -230,11 +226,10 @@ CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, 
     // The filter alone says what the column means, so a documented cancellation in it is one.
     result.meaning.action = find_documented_action(value, column.name).value_or(RowAction::kBook);
   }
-  if (const std::optional<std::vector<std::string>>& allowed = column.declaration.allowed_values) {
-    const bool is_null = is_null_value(value, schema_.null_markers);
-    result.is_known = result.is_known && std::ranges::any_of(*allowed, [&](std::string_view code) {
-                        return is_same_code(value, code) || (is_null && code.empty());
-                      });
+  if (const auto allowed = allowed_values_.find(&column); allowed != allowed_values_.end()) {
+    const CodeSet& codes = allowed->second;
+    result.is_known = result.is_known &&
+                      (codes.has_code(value) || (is_null_value(value, schema_.null_markers) && codes.has_code("")));
   }
   return result;
 }
@@ -279,7 +274,9 @@ std::uint32_t CodeReader::add_value(CodedColumn& column, std::string_view value)
                                                : 0) |
       (part.selection == Selection::kExcluded ? kExcludedFlag : 0) |
       (part.selection == Selection::kNotSelected ? kNotSelectedFlag : 0) | (part.is_known ? 0 : kUnknownFlag);
-  if (column.flags.size() < kMaxCachedValueCount) {
+  ++lookup_count_;
+  if (column.flags.size() < kMaxCachedValueCount && column.cached_bytes + value.size() <= kMaxCachedBytes) {
+    column.cached_bytes += value.size();
     column.flags.insert(value, 0, flags);
   }
   return flags;
@@ -329,7 +326,7 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
   std::size_t filter_index = kNoColumn;
   std::size_t unknown_index = kNoColumn;
   std::size_t unknown_omitted_index = kNoColumn;
-  for (const auto& [index, cached_flags, flags] : columns_) {
+  for (const auto& [index, cached_flags, flags, cached_bytes] : columns_) {
     const BoundColumn& column = binding_.columns[index];
     const bool is_omitted = (flags & kNotSelectedFlag) != 0;
     const bool is_book_column = column.declaration.roles.intersects(kBookRoles);

@@ -3,11 +3,13 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "replay/schema/code_set.hpp"
 #include "replay/schema/column_binding.hpp"
 #include "replay/schema/field_block.hpp"
 #include "replay/schema/text_index.hpp"
@@ -48,6 +50,8 @@ class CodeReader {
   [[nodiscard]] bool is_coded_column(std::size_t column_index) const;
   // Whether a longer value that begins with `value` is valid in that coded column, and has another meaning.
   [[nodiscard]] bool is_prefix_of_other_code(std::string_view value, std::size_t column_index) const;
+  // Of the values that read_meaning() has not found in its cache.
+  [[nodiscard]] std::uint64_t get_lookup_count() const noexcept { return lookup_count_; }
 
  private:
   enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };
@@ -58,8 +62,9 @@ class CodeReader {
   };
   struct CodedColumn {
     std::size_t index = 0;
-    TextIndex flags{};            // By value.
-    std::uint32_t row_flags = 0;  // Of the current row.
+    TextIndex flags{};             // By value.
+    std::uint32_t row_flags = 0;   // Of the current row.
+    std::size_t cached_bytes = 0;  // Of the values in `flags`.
   };
 
   [[nodiscard]] bool may_omit_amendment(const BoundColumn& column) const;
@@ -73,6 +78,8 @@ class CodeReader {
   const ColumnBinding& binding_;
   const Schema& schema_;
   std::vector<CodedColumn> columns_;
+  std::map<const BoundColumn*, CodeSet> allowed_values_;  // Of each column that lists them.
+  std::uint64_t lookup_count_ = 0;
 };
 
 }  // namespace rankscan::replay

@@ -151,6 +151,26 @@ bool may_be_same_name(std::string_view field, std::string_view value, const Boun
   return fold_spelling(field, schema.symbol_case) == fold_spelling(value, schema.symbol_case);
 }
 
+// A code or a short integer, without its leading zeros. Only its letter case can vary otherwise. Empty for other texts.
+std::string_view get_plain_code(std::string_view text) {
+  const bool is_numeric = !text.empty() && is_digit(text.front());
+  const auto is_plain_byte = [&](char byte) {
+    return is_digit(byte) || (is_numeric ? is_letter(byte) && to_upper(byte) != 'E'
+                                         : is_letter(byte) || byte == '-' || byte == '_' || byte == '/');
+  };
+  if (text.empty() || !(is_numeric || is_letter(text.front())) || !std::ranges::all_of(text, is_plain_byte)) return {};
+  text.remove_prefix(std::min(text.find_first_not_of('0'), text.size()));
+  return is_numeric && text.size() > kDoubleDigitCount ? std::string_view() : text;
+}
+
+// It decides most comparisons of a filter with the other accounts or symbols, without parsing either text.
+bool are_different_codes(std::string_view field, std::string_view value, const BoundColumn& column) {
+  if (column.declaration.roles.intersects({Role::kDate, Role::kTime})) return false;
+  const std::string_view left = get_plain_code(field);
+  const std::string_view right = get_plain_code(value);
+  return !left.empty() && !right.empty() && !equals_ignoring_case(left, right);
+}
+
 // The two differ at most in their case and composition.
 ValueRelation compare_letter_case(std::string_view field, std::string_view value, const BoundColumn& column,
                                   const Schema& schema) {
@@ -197,6 +217,7 @@ ValueRelation compare_field(std::string_view field, std::string_view value, cons
                             const Schema& schema) {
   if (const std::optional<ValueRelation> relation = compare_values(field, value, column, schema)) return *relation;
   value = trim_field(value);
+  if (are_different_codes(field, value, column)) return ValueRelation::kDifferent;
   const bool is_similar = has_similar_letters(field, value) || may_be_same_number(field, value) ||
                           may_be_same_date(field, value, column, schema) ||
                           may_be_same_name(field, value, column, schema);
