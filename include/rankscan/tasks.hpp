@@ -99,6 +99,7 @@ using TaskFunction = std::function<std::vector<std::byte>(const TaskContext&)>;
 // The call recovers from transient failures. If no host has a task while one is absent, it waits up to the recover
 // timeout, and then throws Error(kUnavailable). If tasks throw, all ranks throw the Error of the lowest failing index,
 // with kInvalidArgument and what() for an exception of another type. No task is running when it returns or throws.
+// std::bad_alloc, and a std::system_error of a disk, permissions or a resource limit, first evict the task's host.
 RANKSCAN_EXPORT std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Task> tasks,
                                                   const TaskFunction& run_task, const TaskOptions& options);
 

@@ -26,7 +26,7 @@ For the same reason a stage cannot end on a host with a blocked task. Once all t
 at the timeout, which saves 50 of 60 s.
 
 **A wrong guess.** Raising the disk's failure signal was expected to evict the host. It does so only in a recovery, because no coordinator runs otherwise,
-and a rank that is blocked cannot end the epoch. The sweep showed it: all 7 blocks between two stages that it had reached failed the job. A timeout now has a
+and a rank that is blocked cannot end the epoch. The sweep showed it: 7 blocks on the leader's thread between two stages failed the job. A timeout now has a
 signal of its own, which starts a coordinator. The older signal does not, because a transient read error withdraws it again.
 
 ## The scope

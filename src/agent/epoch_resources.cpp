@@ -61,6 +61,7 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   for (const int core : host_.cores.cores) {
     if (std::cmp_less(core, resources.cores.size())) resources.cores.set(core);
   }
+  resources.has_explicit_eviction = options.job.should_evict_slow_hosts && options.job.takeover_after_ns != kNever;
   resources.agent_process_id = ::getpid();
   resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
   const auto has_node_rank = [&](int host_id) { return host_id < options.host_count; };

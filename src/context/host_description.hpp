@@ -16,6 +16,7 @@ struct HostResources {
   bool has_absent_hosts = false;  // A machine with a node rank, or a spare that has joined, has no ranks.
   // The job has evicted this host for its disk, and has recalled it for its files. It runs tasks, but stores nothing.
   bool has_failed_disk = false;
+  bool has_explicit_eviction = false;  // The job's options allow evictions, whatever calls the program makes.
   int agent_process_id = 0;
 };
 

@@ -66,7 +66,10 @@ HostRounds::~HostRounds() {
 
 void HostRounds::begin_attempt(bool may_evict) {
   recovery_count_ = communicator_.get_recovery_count();
-  can_evict_ = may_evict && !detail::get_loop_state(communicator_).is_subgroup && communicator_.get_host_count() > 1;
+  is_subgroup_ = detail::get_loop_state(communicator_).is_subgroup;
+  can_evict_ = may_evict && (is_subgroup_ ? detail::Lane(communicator_).describe_host().resources.has_explicit_eviction
+                                          : communicator_.get_host_count() > 1);
+  drain_wait_signal_.reset();
   needs_.allow_stage_end();
   own_failure_ = {};
   own_wait_.clear();
@@ -126,6 +129,10 @@ void HostRounds::respond_to_drain() {
                         static_cast<int>(std::ranges::count(reports, true, &NeedsReport::is_draining))});
   }
   needs_.allow_stage_end();
+  // A host without ranks may have the files for which the stage needs the draining ones.
+  if (!drain_wait_signal_ && std::ranges::all_of(reports, &NeedsReport::is_known)) {
+    drain_wait_signal_.emplace(reporter_, LoopSignal::kNeedsIdleHosts);
+  }
   if (is_draining) reporter_->publish_release(ReleaseState::kPending);
 }
 
@@ -194,9 +201,10 @@ bool HostRounds::can_request_eviction() const {
 
 void HostRounds::request_eviction(const std::string& fault, bool is_printed) {
   if (!can_request_eviction()) return;
-  if (!is_printed && !reporter_->find_eviction_request(options_.stage_key))
-    print_diagnostic(fmt::format("warning: {}", fault));
+  const bool is_new = !reporter_->find_eviction_request(options_.stage_key);
+  if (is_new && !is_printed) print_diagnostic(fmt::format("warning: {}", fault));
   reporter_->request_eviction(options_.stage_key, recovery_count_);
+  if (is_new && is_subgroup_) wait_for_eviction();
   throw RecoveryRequest(fault);
 }
 

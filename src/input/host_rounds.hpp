@@ -143,12 +143,14 @@ class HostRounds {
   std::chrono::nanoseconds interval_;
   Nanoseconds recover_timeout_ns_;
   bool is_leader_ = false;
+  bool is_subgroup_ = false;
   bool can_evict_ = false;
   std::uint64_t recovery_count_ = 0;
   int exception_count_ = std::uncaught_exceptions();
   bool has_own_stop_request_ = false;
   Status own_failure_;
   std::optional<ScopedLoopSignal> wait_signal_;
+  std::optional<ScopedLoopSignal> drain_wait_signal_;
   Nanoseconds warning_time_ = kNever;
   std::atomic<JobRequest> request_ = JobRequest::kNone;
   TaskActivity activity_;

@@ -91,7 +91,7 @@ class LoopRunner {
   void run_attempt();
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
-    output_.report_disk_failure();
+    output_.report_disk_failure(failure.message());
     output_.record_failure();
     if (failure.code() != StatusCode::kTimeout) entry_.set_delivered(false);
     recovery_policy_.record_hosts(detail::get_loop_state(context_.communicator).host_set_id);
@@ -169,7 +169,7 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {
-    if (!output_.report_disk_failure()) throw;
+    if (!output_.report_disk_failure(error.what())) throw;
     // A stopping launcher logs no failed epoch, and this rank may not have received the stop request yet.
     print_diagnostic(fmt::format("warning: {}", error.what()));
     throw RecoveryRequest(error.what());

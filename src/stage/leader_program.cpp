@@ -83,7 +83,10 @@ std::vector<std::byte> LeaderProgram::run_stage(const StageDescription& descript
   }
   final_failure_.throw_if_failed();
   const Record& record = records_.at(next_index_++);
-  if (record.key == description.compute_key()) return record.result;
+  if (record.key == description.compute_key()) {
+    if (description.add_needs) description.add_needs(*needs_);
+    return record.result;
+  }
   throw Error(
       StatusCode::kMismatch,
       fmt::format("stage {} of run_on_leaders is \"{}\" on a new leader, which differs from the earlier call in "
@@ -164,6 +167,7 @@ void LeaderProgram::run_current_stage(const LeaderContext& context) {
 }
 
 std::vector<std::byte> LeaderProgram::run_attempt(const LeaderContext& context) {
+  needs_ = &context.rounds.get_needs();
   if (has_deputy_) context.send_backup(encode_fields(needs_backups(context) ? Backup{0, records_} : Backup()));
   while (true) {
     share_records(context);

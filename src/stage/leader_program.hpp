@@ -73,6 +73,7 @@ class LeaderProgram {
   std::size_t next_index_ = 0;                          // Of the function's current or next stage.
   std::map<std::uint64_t, std::uint64_t> call_counts_;  // By stage key.
   std::optional<StageCall> call_;
+  input::StageNeeds* needs_ = nullptr;  // Of the latest attempt.
   std::optional<std::vector<std::byte>> result_;
   Status function_failure_;
   bool has_host_error_ = false;  // As the cause of function_failure_.

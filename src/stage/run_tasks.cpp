@@ -54,6 +54,7 @@ std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Ta
   const stage::RetainedTaskLog retained_log(communicator, description.compute_key(), tasks.size());
   stage::TaskLog& log = *retained_log.get_log();
   stage::TaskRunner runner(tasks, options, run_task, log, false);
+  description.add_needs = std::bind_front(&stage::TaskRunner::add_needs, &runner);
   const auto run_attempt = [&](const input::LeaderContext& context) {
     log.synchronize(context);
     if (options.has_local_effects) revoke_tasks_of_lost_hosts(log, *context.layout);

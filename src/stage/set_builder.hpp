@@ -23,6 +23,7 @@ class SetBuilder {
 
   // Collective among the leaders. Returns the record once it is committed.
   std::shared_ptr<const input::SetRecord> build_set(const input::LeaderContext& context);
+  void add_needs(input::StageNeeds& needs) const { runner_.add_needs(needs); }
   void report_statistics() { runner_.report_statistics(); }
   // After the stage has returned. A restarted rank has no other source for its log.
   void finish_stage(const input::SetRecord& record);

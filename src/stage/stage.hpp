@@ -22,6 +22,8 @@ struct StageDescription {
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void()> check_arguments{};  // Called on all ranks, in each attempt.
   std::function<void()> on_agreed_error{};  // Called on a leader, if all ranks fail alike.
+  // Inside run_on_leaders, called once the stage has a result, even if this process has never run it.
+  std::function<void(input::StageNeeds&)> add_needs{};
 
   [[nodiscard]] std::uint64_t compute_key() const;
   [[nodiscard]] RunIdentity list_settings() const;

@@ -77,7 +77,18 @@ TaskOffer TaskRunner::make_offer(const LeaderContext& context) {
   offer.localities = localities_.get();
   context.rounds.get_needs().add_task_list(
       describe_task_list(options_.stage, tasks_, offer.localities, follows_data_set_));
+  has_added_needs_ = true;
   return offer;
+}
+
+void TaskRunner::add_needs(input::StageNeeds& needs) const {
+  if (has_added_needs_ || !options_.get_locality || tasks_.empty()) return;
+  if (localities_.valid()) localities_.wait();
+  const std::uint64_t query_count = input::count_locality_queries();
+  const std::vector<LocalityRun> localities = list_localities();
+  if (input::count_locality_queries() == query_count) {
+    needs.add_task_list(describe_task_list(options_.stage, tasks_, localities, /*follows_data_set=*/false));
+  }
 }
 
 // Returns null on the other hosts.

@@ -26,6 +26,9 @@ class TaskRunner {
   void run_tasks(const input::LeaderContext& context, const ReportCallback& on_report = {});
   // Collective, after run_tasks: calls TaskOptions::commit_results. Throws input::AgreedError.
   void commit_results(const input::LeaderContext& context, std::vector<TaskResult> results);
+  // Tells a drain which tasks this host could repeat, unless an offer has. A new leader has made none in earlier
+  // stages.
+  void add_needs(input::StageNeeds& needs) const;
   // At the end of the stage: calls TaskOptions::on_statistics.
   void report_statistics();
 
@@ -59,7 +62,8 @@ class TaskRunner {
   std::optional<Nanoseconds> wait_deadline_;
   std::optional<ScopedLoopSignal> input_signal_;  // On the coordinator, while no host has a task.
   bool has_first_tasks_ = false;                  // The latest first assignments have any for this host.
-  bool follows_data_set_ = false;                 // Valid once localities_ is ready.
+  bool has_added_needs_ = false;
+  bool follows_data_set_ = false;  // Valid once localities_ is ready.
   std::future<std::vector<LocalityRun>> localities_;
   std::future<void> commit_;
   std::optional<TaskPool> pool_;

@@ -65,6 +65,7 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   bool must_remove_files = false;
   // After any other failure, the other hosts may continue with the files of a shared directory.
   description.on_agreed_error = [&] { must_remove_files = builder->has_uncommitted_files(); };
+  description.add_needs = [&](input::StageNeeds& needs) { builder->add_needs(needs); };
   const auto run_attempt = [&](const input::LeaderContext& context) {
     input::SetRecord record = *builder->build_set(context);
     record.copy_count = options.copy_count;  // The job may gain machines.

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <cstdlib>
 #include <mutex>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,8 @@ constexpr std::chrono::milliseconds kMaxCheckInterval{60'000};
 constexpr std::chrono::seconds kEvictionTime{40};
 // The same if no eviction is possible. The owner of an IoThread on the same disk can report an error meanwhile.
 constexpr std::chrono::seconds kReportTime{1};
+// The time for an eviction after an error, while other ranks wait for this one.
+constexpr std::chrono::seconds kEvictionWaitTime{10};
 
 std::atomic<nanoseconds> default_timeout = kNoIoTimeout;
 thread_local BlockedThreadPolicy thread_policy = BlockedThreadPolicy::kEndProcess;
@@ -89,6 +92,12 @@ class IoMonitor {
     if (timeout >= min_timeout_.load() || (min_timeout_.load() == kNoIoTimeout && !start_thread())) return;
     min_timeout_ = timeout;
     timeout_shortened_.notify_one();
+  }
+
+  // Returns true if the job may evict this host.
+  bool add_faults(int count) {
+    const std::scoped_lock lock(mutex_);
+    return report_faults(count);
   }
 
   std::optional<IoTimeout> find_timeout() {
@@ -151,15 +160,21 @@ class IoMonitor {
     return is_any_blocked;
   }
 
+  bool report_faults(int added_count) {
+    fault_count_ += added_count;
+    bool may_evict = false;
+    for (const IoTimeoutHandler* const handler : std::get<std::vector<IoTimeoutHandler*>>(entries_)) {
+      may_evict = handler->report_timeout_(fault_count_ > 0) || may_evict;
+    }
+    return may_evict;
+  }
+
   // It counts intervals and not the clock's time, which also passes while the process is stopped.
   void update_timeout(const std::optional<std::string>& message, nanoseconds interval) {
     remaining_time_ -= interval;
     if (message.has_value() != timeout_.has_value()) {
       if (message) print_diagnostic("warning: " + *message);
-      remaining_time_ = kReportTime;
-      for (const IoTimeoutHandler* const handler : std::get<std::vector<IoTimeoutHandler*>>(entries_)) {
-        if (handler->report_timeout_(message.has_value())) remaining_time_ = kEvictionTime;
-      }
+      remaining_time_ = report_faults(message ? 1 : -1) ? kEvictionTime : kReportTime;
     }
     timeout_ = message ? std::optional(IoTimeout{*message, remaining_time_.count() <= 0}) : std::nullopt;
   }
@@ -182,6 +197,7 @@ class IoMonitor {
   std::tuple<std::vector<WatchedThread*>, std::vector<IoTimeoutHandler*>> entries_;
   std::optional<std::string> warning_;
   std::optional<IoTimeout> timeout_;
+  int fault_count_ = 0;           // timeout_, and the threads in wait_for_eviction.
   nanoseconds remaining_time_{};  // Until timeout_ is final.
 };
 
@@ -217,6 +233,11 @@ WatchedOperation::~WatchedOperation() {
 std::optional<IoTimeout> find_io_timeout() { return IoMonitor::get_instance().find_timeout(); }
 
 std::optional<std::string> find_slow_operation() { return IoMonitor::get_instance().find_slow_operation(); }
+
+void wait_for_eviction() {
+  if (IoMonitor::get_instance().add_faults(1)) std::this_thread::sleep_for(kEvictionWaitTime);
+  IoMonitor::get_instance().add_faults(-1);
+}
 
 IoTimeoutHandler::IoTimeoutHandler(std::function<bool(bool)> report_timeout, std::function<void()> prepare_exit)
     : report_timeout_(std::move(report_timeout)), prepare_exit_(std::move(prepare_exit)) {

@@ -61,7 +61,11 @@ struct IoTimeout {
 // The warning about an operation that has been blocked for a sixth of its timeout.
 [[nodiscard]] std::optional<std::string> find_slow_operation();
 
-// While it exists, the monitor's thread calls its functions.
+// For a host error in a subgroup, which cannot move ranks itself: reports the calling thread as timed out. The eviction
+// ends the process, so it returns only if the host still has its ranks after some seconds.
+void wait_for_eviction();
+
+// While it exists, other threads call its functions, one at a time.
 class IoTimeoutHandler {
  public:
   // `report_timeout` is called when find_io_timeout() begins or ceases to find one. It returns true if the job may

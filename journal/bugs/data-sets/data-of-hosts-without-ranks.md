@@ -9,6 +9,7 @@
 | J11: a read in `run_stage` waited for an idle host that nobody asked for | The waiting rank made no call | The read ends the attempt and continues on a thread, and the rounds wait for it | `DataSetWait.AReadInRunStageGetsTheOnlyCopyFromAHostThatHasReturnedWithoutRanks` |
 | Only a host without ranks had the shards' commit record | A set without a record counted as absent | `waits_for_partitions` also waits for the record | `DataSetWait.OpeningASetGetsItsCommitRecordFromAHostWithoutRanks` |
 | A returned host's drain exited with 1, and took the only copy along | A draining host never got ranks | It gets some once, if the others lack a partition | `DrainOfReturnedHost.ItsOnlyCopyIsHandedOver` |
+| A second drain stopped the conversion, although a returned host had the files | A pending drain asked for no idle host, and a new leader did not report the files of finished stages | It asks, and the leader evaluates the localities of the stages that it skips | `DrainBesideReturnedHost.ItsFilesReleaseTheOtherHostThatHasThem` |
 | After a pause of half a second in a stage, the next plain call was refused | Nothing moved the ranks back | A returned host gets them in the stage | `PausedHost.ItGetsItsRanksBackInTheStageSoThatLaterCallsArePossible` |
 
 **Cost.** With `waits_for_partitions`, opening a set that does not exist now waits for an absent host, and throws if none comes.

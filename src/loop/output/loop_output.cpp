@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/duration.hpp"
+#include "context/lane.hpp"
 #include "context/loop_state.hpp"
 #include "input/drain_check.hpp"
 #include "input/host_network.hpp"
@@ -17,6 +18,7 @@
 #include "loop/output/output_report.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "system/diagnostic.hpp"
+#include "system/io_deadline.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -175,14 +177,18 @@ storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint, bool i
   return steps;
 }
 
-bool LoopOutput::report_disk_failure() {
+bool LoopOutput::report_disk_failure(const std::string& fault) {
   const detail::LoopState& state = detail::get_loop_state(context_.communicator);
-  if (disk_failure_signal_ || state.is_subgroup || context_.communicator.get_host_count() == 1 || !context_.store ||
-      !context_.store->has_local_disk_failed()) {
+  if (disk_failure_signal_ || !context_.store || !context_.store->has_local_disk_failed()) return false;
+  if (state.is_subgroup ? !detail::Lane(context_.communicator).describe_host().resources.has_explicit_eviction
+                        : context_.communicator.get_host_count() == 1) {
     return false;
   }
   disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
-  return true;
+  if (!state.is_subgroup) return true;
+  print_diagnostic("warning: " + fault);
+  wait_for_eviction();
+  return false;
 }
 
 void LoopOutput::record_saved_step_count(std::uint64_t step_count) {

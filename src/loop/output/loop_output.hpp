@@ -36,7 +36,8 @@ class LoopOutput {
 
   // Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
   // report: a rank that has outlived that recovery cannot move, and fails the job with the disk's error.
-  bool report_disk_failure();
+  // In a subgroup it prints `fault` and waits for the eviction, so it returns false.
+  bool report_disk_failure(const std::string& fault);
   // For each failed attempt.
   void record_failure();
   // True if the latest failure has interrupted a restoration, or has soon followed another. After a single failure the

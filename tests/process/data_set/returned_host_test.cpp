@@ -57,6 +57,23 @@ TEST_F(DrainBesideReturnedHost, TheJobStopsIfThatHostDoesNotReturn) {
   EXPECT_THAT(wait_for_job(128 + SIGTERM), testing::HasSubstr("only draining hosts have some partitions"));
 }
 
+// Hosts 1 and 2 have the files of a stage that has finished, and that a later one may need again.
+TEST_F(DrainBesideReturnedHost, ItsFilesReleaseTheOtherHostThatHasThem) {
+  program_ = "marked_set_rank";
+  timeout_options_ = "--takeover-after 1s --evict-slow-hosts never --recover-timeout 40s";
+  settings_ = {{"COPIES", "2"}, {"WORK", "leaders"}, {"FILE_HOST", "12"}};
+  start_job(4);
+  ASSERT_NO_FATAL_FAILURE(wait_for_runs("chain", 4));
+  signal_host(2, SIGSTOP);
+  wait_for_message(0, "takeover");
+  signal_host(2, SIGCONT);
+  wait_for_message(2, "waits as a spare");
+  ::kill(hosts_.at(1)->get_pid(), SIGTERM);
+  EXPECT_THAT(wait_for_host(1).standard_error, testing::HasSubstr("has drained"));
+  open_gate();
+  wait_for_job(0);
+}
+
 using DrainOfReturnedHost = DrainBesideReturnedHost;
 
 TEST_F(DrainOfReturnedHost, ItsOnlyCopyIsHandedOver) {

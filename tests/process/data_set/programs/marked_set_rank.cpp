@@ -11,7 +11,8 @@
 //   "leaders" runs a chain of temporary sets in run_on_leaders until the gate opens.
 // - REWRITES: A subgroup of all ranks then writes the set again, with equal options.
 // - REPEATS: Barriers follow the set until the file "marks" exists, so a recovery repeats its call.
-// - FILE_HOST: Only this host can run the tasks of that subgroup.
+// - FILE_HOST: Only the hosts with these digits can run the tasks of that subgroup, or of the stage before that chain.
+// - OUTPUT: The writers first run a loop with output.
 // The file "stages" has the effect of WORK=stage. With the file "later set", the first such stage follows a second set.
 #include <unistd.h>
 
@@ -95,6 +96,21 @@ void check_set(Communicator& job) {
   run_tasks(job, list_tasks(), check_partition, {.stage = "check"});
 }
 
+rankscan::TaskLocality get_locality(std::size_t /*task_index*/) {
+  const bool has_file =
+      get_text("FILE_HOST").empty() || get_text("FILE_HOST").find(get_text("HOST")) != std::string::npos;
+  return has_file ? rankscan::TaskLocality::kAvailable : rankscan::TaskLocality::kUnavailable;
+}
+
+void write_output(Communicator& communicator) {
+  rankscan::StepLoopOptions options{.step_count = 3, .partition_count = kPartitionCount};
+  options.output.directory = get_text("DIRECTORY") + "-output";
+  rankscan::StepLoop(communicator, rankscan::make_sum_operator<std::size_t>(), options)
+      .run({0}, [](const rankscan::StepContext&, std::span<std::size_t> sum, rankscan::StepOutput& output) {
+        output.append_record(++sum[0]);
+      });
+}
+
 void run_subgroup_stage(Communicator& job) {
   Communicator subgroup = job.split(0, job.rank()).value();
   const auto wait_for_gate = [](const TaskContext& context) {
@@ -102,16 +118,16 @@ void run_subgroup_stage(Communicator& job) {
     while (count_control_files("gate") == 0 && !context.stop_token.stop_requested()) std::this_thread::sleep_for(5ms);
     return Bytes();
   };
-  const auto get_locality = [](std::size_t /*task_index*/) {
-    const bool has_file = get_text("FILE_HOST").empty() || get_text("FILE_HOST") == get_text("HOST");
-    return has_file ? rankscan::TaskLocality::kAvailable : rankscan::TaskLocality::kUnavailable;
-  };
   run_tasks(subgroup, list_tasks(), wait_for_gate,
             {.stage = "subgroup", .get_locality = get_locality, .thread_count = 1});
 }
 
 // Each set removes its predecessor, so the leaders have different sets while only some have left a stage.
 rankscan::LeaderResult write_chain_of_sets(Communicator& job) {
+  if (!get_text("FILE_HOST").empty()) {
+    run_tasks(job, list_tasks(), [](const TaskContext&) { return Bytes(); },
+              {.stage = "survey", .get_locality = get_locality});
+  }
   std::optional<rankscan::DataSet> previous;
   for (int index = 0; !previous || previous->get_summaries().front().empty(); ++index) {
     rankscan::DataSetOptions options = make_set_options(std::string("-").append(std::to_string(index)));
@@ -187,6 +203,7 @@ void run_attempt(Communicator& job, std::int64_t& iteration) {
     const bool is_writer = job.rank() >= std::stoi(get_text("FIRST_WRITER", "0"));
     std::optional<Communicator> subgroup =
         get_text("SUBGROUP").empty() ? std::nullopt : job.split(is_writer ? 0 : 1, job.rank());
+    if (is_writer && !get_text("OUTPUT").empty()) write_output(subgroup ? *subgroup : job);
     if (is_writer) write_set(subgroup ? *subgroup : job);
     if (!get_text("REWRITES").empty()) rewrite_set(job);
     job.barrier().throw_if_failed();
