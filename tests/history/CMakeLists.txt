@@ -44,6 +44,12 @@ add_test(NAME history.night
                  ${CMAKE_CURRENT_SOURCE_DIR}/replay_campaign.py night --single-fault --seed 65 --jobs 13 --parallel 1
                  --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(history.night PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
+add_test(NAME history.disk-faults
+         COMMAND sh -c "rm -rf disk-faults && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
+                 ${CMAKE_CURRENT_SOURCE_DIR}/disk_fault_sweep.py disk-faults --inputs amended --machines 0 --distinct
+                 --match "replay-worker.(write|sync)..*(cells|/export/|/part-)" --stride 14 --parallel 2
+                 --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(history.disk-faults PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 add_test(NAME history.damage
          COMMAND sh -c "rm -rf damage && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
                  ${CMAKE_CURRENT_SOURCE_DIR}/damage_sweep.py damage --parallel 1

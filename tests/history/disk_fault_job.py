@@ -69,8 +69,9 @@ class DiskFaultJob:
 
     def _start_launcher(self, machine: int, fault: Optional[DiskFault]) -> Job:
         disk = self._get_disk(machine)
-        wrapper = [*PID_NAMESPACE_PREFIX, self._program.with_name("inject_disk_fault"), fault.kind,
-                   fault.operation_index, disk, self._directory / "operations"] if fault and fault.machine == machine else []
+        wrapper = ([*PID_NAMESPACE_PREFIX, self._program.with_name("inject_disk_fault"), fault.kind,
+                    fault.operation_index, disk, self._directory / "operations"]
+                   if fault and fault.machine == machine else [])
         command = [*self._network.get_command_prefix(machine), "env", "-C", disk, "RANKSCAN_LOG_RECOVERIES=1",
                    *wrapper, *self._wrapper, self._program, "replay", "-n", self._rank_count,
                    "--nodes", len(self._machines), "--node-rank", machine, *make_rendezvous_options(*self._machines),

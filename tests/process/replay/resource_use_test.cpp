@@ -114,7 +114,7 @@ TEST_F(ResourceUse, TheKeysOfOneTradesAmendmentsAreNotHeldInMemory) {
 #ifdef RANKSCAN_HAS_SANITIZERS
   GTEST_SKIP() << "not applicable: a sanitizer delays the reuse of freed memory";
 #endif
-  constexpr int kRowCount = 40'000;
+  constexpr int kRowCount = 120'000;
   constexpr std::uint64_t kKeyBytes = 1000;
   const auto measure_peak = [&](int row_count) {
     write_rows("trade id,status,symbol,side,quantity,price", row_count, [&](int row) {
@@ -122,7 +122,8 @@ TEST_F(ResourceUse, TheKeysOfOneTradesAmendmentsAreNotHeldInMemory) {
     });
     return measure_command("replay -n 1 --cores 1 --trades trades.csv").peak_bytes;
   };
-  const std::uint64_t max_bytes = measure_peak(kRowCount / 4) + kRowCount * kKeyBytes / 2;
+  // Each row has its key twice. The buffers of the stages vary by tens of megabytes with the threads' timing.
+  const std::uint64_t max_bytes = measure_peak(kRowCount / 4) + kRowCount * kKeyBytes;
   const std::uint64_t peak_bytes = measure_peak(kRowCount);
   EXPECT_LT(peak_bytes, max_bytes);
 }
