@@ -60,7 +60,7 @@ and a running job accepts a directory without one. Tests: `Resume.AJobContinuesI
 | A subgroup refused its own set after its mark | Only the job's marks reset the counts of calls | A subgroup with marks counts its own calls, under a key that differs for a later subgroup of the same members | `DataSetOrigin.ASubgroupThatReturnsToItsMark*` |
 
 ## The sweep
-`tests/history/damage_sweep.py` has 708 jobs: a finished night and three killed ones, five kinds of damage to each kind of file, on one host, on all and in a shared directory, and ten rearrangements. Its first whole run passed 696.
+`tests/history/damage_sweep.py` has about 700 jobs: a finished night and three killed ones, five kinds of damage to each kind of file, on one host, on all and in a shared directory, and ten rearrangements. Its first whole run passed 696 of 708, and the last all of 693; the count depends on the files that a kill leaves.
 
 It found one further bug. An empty or missing `.rankscan-export/id` on one host failed every resume on all hosts. The marker, or else the names of the recorded plans, now show whose export it is, and the file is written again.
 The test is the sweep's sample, `history.damage`.
@@ -69,6 +69,7 @@ The test is the sweep's sample, `history.damage`.
 An unreadable manifest or marker can be another run's, so a job must not replace it. Ignoring unreadable files of the other kinds would be safe, and was not built.
 
 The sweep omits the closing file, which is refused and kept if it is no longer recognisable, and the launchers' state.
+One job of an earlier run failed because its resume started while a killed agent still had the rendezvous port. The sweep now waits for the killed processes.
 
 ## Still open
 - **A reboot of all hosts with a part of the output, between a loop's return and the job's end,** fails the job; a resume succeeds. A new launcher would have to prove that it has the earlier one's disk, for each
