@@ -54,8 +54,8 @@ void RankFiles::commit_run(const CommitRecord& record, const Checkpoint& last_ch
 void RankFiles::check_manifest(bool must_read_device) const {
   if (must_read_device) directory.flush_file(kManifestName);
   std::optional<Manifest> found = read_intact_manifest(directory);
-  // A directory that has disappeared may have been on a disk that is no longer mounted, so that is a fault of the host.
-  if (!found && directory.read_status("")) {
+  // A directory that is missing or empty may be that of a disk that is no longer mounted, which is a fault of the host.
+  if (!found && !directory.list_files().empty()) {
     print_diagnostic(
         fmt::format("warning: {} is missing or corrupt; writing it again", directory.get_path(kManifestName)));
     Manifest manifest = make_manifest();

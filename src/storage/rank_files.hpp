@@ -27,7 +27,7 @@ struct RankFiles {
   std::function<Manifest()> make_manifest;  // See OpenedDirectories.
 
  private:
-  // Replaces a manifest that is missing or damaged. Throws if the directory is missing, or has that of another run.
+  // Replaces a manifest that is missing or damaged. Throws if the directory has no file, or has that of another run.
   void check_manifest(bool must_read_device) const;
 
   Manifest manifest_;
