@@ -21,14 +21,27 @@ namespace {
 constexpr std::uint64_t kMinTaskEventCount = 1 << 18;
 constexpr std::uint64_t kMaxCopyTaskCount = 4096;
 
-Partition choose_partition(const IngestOptions& options, const EventTotals& totals) {
+bool may_shorten_steps(const IngestOptions& options) {
+  return !options.has_given_step_count && !options.has_fixed_step_count;
+}
+
+// A rank holds its cell of a step in memory, so a long row counts as several events. `byte_count` is of all kept
+// values.
+Partition choose_partition(const IngestOptions& options, const EventTotals& totals, std::uint64_t byte_count = 0) {
+  constexpr std::uint64_t kEventBytes = 1024;
   const std::uint64_t event_count = totals.event_count;
   const std::uint64_t book_count = totals.book_count;
-  return {event_count,
-          options.choose_step_count ? options.choose_step_count(event_count, book_count)
-                                    : std::min(get_standard_step_count(event_count),
-                                               choose_step_count(event_count, options.partition_count, book_count)),
-          options.partition_count};
+  Partition partition{event_count,
+                      options.choose_step_count
+                          ? options.choose_step_count(event_count, book_count)
+                          : std::min(get_standard_step_count(event_count),
+                                     choose_step_count(event_count, options.partition_count, book_count)),
+                      options.partition_count};
+  if (may_shorten_steps(options) && byte_count / kEventBytes > event_count) {
+    const std::uint64_t step_count = choose_step_count(byte_count / kEventBytes, options.partition_count, book_count);
+    partition.step_count = std::max(partition.step_count, std::min(step_count, event_count / options.partition_count));
+  }
+  return partition;
 }
 
 // Returns the committed set with the runner's identity, if it has the step count that the options choose.
@@ -36,9 +49,10 @@ std::optional<IngestedInput> open_events(StageRunner& stages) {
   std::optional<DataSet> events = stages.open_result_set();
   if (!events) return std::nullopt;
   IngestedInput input = describe_event_set(std::move(*events));
-  if (input.events.get_step_count() != choose_partition(stages.get_options(), input.totals).step_count) {
-    return std::nullopt;
-  }
+  const std::uint64_t step_count = choose_partition(stages.get_options(), input.totals).step_count;
+  const bool has_shortened_steps =
+      may_shorten_steps(stages.get_options()) && input.has_default_steps && input.events.get_step_count() > step_count;
+  if (input.events.get_step_count() != step_count && !has_shortened_steps) return std::nullopt;
   check_event_count(input.totals.event_count, stages.get_options().input.expected_event_count);
   return input;
 }
@@ -63,8 +77,8 @@ DataSet write_cells(StageRunner& stages, const Stage& stage, const Partition& pa
 }
 
 IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
-                           const PackFunction& pack_events) {
-  const Partition partition = choose_partition(stages.get_options(), description.summary.get_totals());
+                           const PackFunction& pack_events, std::uint64_t byte_count = 0) {
+  const Partition partition = choose_partition(stages.get_options(), description.summary.get_totals(), byte_count);
   description.has_default_steps = !stages.get_options().has_given_step_count &&
                                   partition.step_count != get_standard_step_count(partition.event_count);
   return describe_event_set(
@@ -73,6 +87,12 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescrip
 
 Stage make_pack_stage(const ReconciledInput& input) {
   return input.get_blocks().make_stage("pack", input.get_blocks().layout.list_block_indices());
+}
+
+std::uint64_t count_kept_bytes(const ReconciledInput& input) {
+  std::uint64_t byte_count = 0;
+  for (const LayoutBlock& block : input.get_blocks().layout.blocks) byte_count += block.summary.kept_byte_count;
+  return byte_count;
 }
 
 void pack_block(const ReconciledInput& input, const TaskContext& context, CellPacker& packer) {
@@ -176,7 +196,7 @@ std::optional<IngestedInput> run_stages(Communicator& communicator, const Ingest
   open_distributed_inputs(stages, plan);
   const ReconciledInput input(stages, plan);
   return add_file_versions(write_events(stages, make_pack_stage(input), input.get_description(),
-                                        std::bind_front(pack_block, std::cref(input))));
+                                        std::bind_front(pack_block, std::cref(input)), count_kept_bytes(input)));
 }
 
 struct LeaderSummary {

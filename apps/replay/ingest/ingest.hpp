@@ -47,6 +47,7 @@ struct IngestOptions {
   // Called on one rank of each host once the books of the trade files are numbered. It may throw InputError.
   std::function<void(std::uint64_t book_count)> check_book_count{};
   bool has_given_step_count = false;  // The user has named the result of choose_step_count.
+  bool has_fixed_step_count = false;  // A stored run or a result depends on it, so long rows must not raise it.
   // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
   // reads no event, and its result becomes IngestedInput::is_accepted.
   std::function<bool(const IngestedInput&)> accept_input{};

@@ -72,6 +72,7 @@ void BlockBuilder::summarize_batch(const RowBatch& batch) {
         !batch.sequence_numbers.empty() && batch.sequence_numbers[row] != kNoSequenceNumber;
   }
   summary_.row_count += static_cast<std::uint32_t>(batch.get_row_count());
+  for (const TextColumn& column : batch.kept_columns) summary_.kept_byte_count += column.get_bytes().size();
   summary_.hidden_row_count += static_cast<std::uint32_t>(hidden_rows.size());
   summary_.amendment_count += static_cast<std::uint32_t>(batch.amendments.size());
   for (const Amendment& amendment : batch.amendments) {

@@ -35,6 +35,7 @@ struct BlockSummary {
   std::uint32_t amendment_count = 0;
   std::uint32_t hidden_row_count = 0;  // Both counts include the hidden amendments, and no flag below does.
   std::uint32_t book_count = 0;
+  std::uint64_t kept_byte_count = 0;  // Of the kept values, before they are packed.
   bool has_keyless_row = false;
   bool has_other_event = false;  // One that is no trade.
   // A reversal, or a correction with a key of its own. Its effect does not follow from the rows of one key and block.
@@ -48,7 +49,7 @@ struct BlockSummary {
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return index.offset + index.byte_count; }
   static auto get_fields(auto& self) {
     return std::tie(self.index, self.row_count, self.amendment_count, self.hidden_row_count, self.book_count,
-                    self.has_keyless_row, self.has_other_event, self.has_indirect_amendment,
+                    self.kept_byte_count, self.has_keyless_row, self.has_other_event, self.has_indirect_amendment,
                     self.begins_with_sequence_number, self.first_time_resolution, self.keys);
   }
 };

@@ -107,6 +107,7 @@ IngestedInput InputStages::ingest_files(const std::function<void(std::uint64_t)>
   options.temporary_directory = config_.work_directory + "/converted.tmp";
   options.saves_checkpoints = !config_.output_directory.empty();
   options.has_given_step_count = config_.has_given_step_count;
+  options.has_fixed_step_count = config_.step_count != 0 || config_.surcharge.is_enabled();
   options.choose_step_count = [&](std::uint64_t event_count, std::uint64_t book_count) {
     if (config_.step_count != 0) return config_.step_count;
     const std::string& opening_file = config_.input.opening_file;
@@ -172,6 +173,7 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
   IngestOptions options = make_ingest_options(config_.work_directory + "/rearranged.tmp");
   options.replaces_other_set = true;
   options.resumes = true;
+  options.has_fixed_step_count = true;
   options.choose_step_count = [&](std::uint64_t /*event_count*/, std::uint64_t /*book_count*/) { return step_count; };
   IngestedInput result = ingest_events(
       communicator_, [input] { return std::make_unique<EventSetReader>(input); }, options);
