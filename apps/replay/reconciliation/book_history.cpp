@@ -136,7 +136,7 @@ void BookHistory::append_range(const BookHistory& later) {
   if (later.last_position_event_time.has_value()) append_position_event(later.last_position_event_time);
   if (times.add_span(later.times)) last_time_source = later.last_time_source;
   append_values(later.get_start(), later.last_sequence_number);
-  if (last_event_hash == 0) {
+  if (!has_first_event()) {
     first_event_hash = later.first_event_hash;
     begins_with_reversal = later.begins_with_reversal;
   }

@@ -86,6 +86,7 @@ struct BookHistory {
   bool begins_with_reversal = false;           // Its first event is one.
   std::vector<AmendmentHistory> amendments{};  // At most one. An optional would enlarge every history.
 
+  [[nodiscard]] bool has_first_event() const noexcept { return last_event_hash != 0 || begins_with_reversal; }
   [[nodiscard]] RangeStart get_start() const noexcept {
     return {times.first, first_sequence_number, currency, reversals ? &*reversals : nullptr};
   }

@@ -305,6 +305,11 @@ class BlockSummarizer {
       return false;
     }
     BookEvents& book = book_events_[slot];
+    if (reversal && is_merged_at_its_trade(batch.rows, row)) {  // It must not hide these from finish_books.
+      for (const std::uint32_t earlier : {book.last_trade, book.last_appended}) {
+        if (earlier != kNoEvent) add_hashed_event(batch, slot, earlier);
+      }
+    }
     if (book.first == kNoEvent) {
       book.first = index;
       batch_slots_.push_back(slot);
@@ -322,6 +327,17 @@ class BlockSummarizer {
     // Those of the skipped trades lie between two of these.
     result_.file.add_sequence_number(start.sequence_number);
     return true;
+  }
+
+  // A merge sorts such a reversal among the events of its trade's night, which a later night does not have. So that
+  // both give one closing file, the book keeps the hashes that it would have without the reversal.
+  [[nodiscard]] bool is_merged_at_its_trade(const PackedBatch& rows, std::uint32_t row) const {
+    return layout_.schema.merges_by_time && rows.get_action(row) == RowAction::kReverse &&
+           !get_reversal_time(rows, row).has_value();
+  }
+
+  void add_hashed_event(const Batch& batch, std::size_t slot, std::uint32_t index) {
+    hashed_events_.push_back({batch.selected.event_rows[index], slot, columns_.get_events()[index]});
   }
 
   static EventTime get_order_time(const Batch& batch, std::uint32_t row, const FinalRows::EditedEvent* edited) {
@@ -345,26 +361,25 @@ class BlockSummarizer {
         for (const BookedReversal& booked : std::exchange(history.booked_reversals, {}))
           booked_reversals_[slot].push_back(booked);
         // The book gets the hashes that it would have if the trade were of an earlier night.
-        if (!is_booked) hashed_events_.push_back({row, slot, reverse_trade(event), false});
+        if (!is_booked)
+          hashed_events_.push_back(
+              {row, slot, is_merged_at_its_trade(rows, row) ? event : reverse_trade(event), false});
       }
       result_.books[slot].history.add_amendments({&history, 1});
     }
   }
 
   void finish_books(const Batch& batch) {
-    const bool has_unbooked_reversal = !hashed_events_.empty();
+    const bool is_unsorted = !hashed_events_.empty();
     for (const std::size_t slot : batch_slots_) {
       const BookEvents book = std::exchange(book_events_[slot], {});
-      const auto add_event = [&](std::uint32_t index) {
-        hashed_events_.push_back({batch.selected.event_rows[index], slot, columns_.get_events()[index]});
-      };
-      if (result_.books[slot].history.last_event_hash == 0 && book.first < std::min(book.last_trade, book.last)) {
-        add_event(book.first);
+      if (!result_.books[slot].history.has_first_event() && book.first < std::min(book.last_trade, book.last)) {
+        add_hashed_event(batch, slot, book.first);
       }
-      if (book.last_trade < book.last) add_event(book.last_trade);
-      add_event(book.last);
+      if (book.last_trade < book.last) add_hashed_event(batch, slot, book.last_trade);
+      add_hashed_event(batch, slot, book.last);
     }
-    if (has_unbooked_reversal) std::ranges::sort(hashed_events_, {}, &HashedEvent::row);
+    if (is_unsorted) std::ranges::sort(hashed_events_, {}, &HashedEvent::row);
     for (const HashedEvent& event : hashed_events_) append_hashes(batch.rows, event);
     hashed_events_.clear();
     batch_slots_.clear();
@@ -374,12 +389,16 @@ class BlockSummarizer {
     const auto& [row, slot, event, is_booked] = hashed;
     BookHistory& history = result_.books[slot].history;
     const EventTime time = rows.get_time(row);
-    const std::string_view key = rows.get_key(row, key_buffer_);
+    const bool stands_for_trade = is_merged_at_its_trade(rows, row);
+    const std::string_view key = stands_for_trade && !is_booked
+                                     ? std::string_view(rows.find_amendment(row)->referenced_key)
+                                     : rows.get_key(row, key_buffer_);
     const std::uint32_t hash = hash_final_event(event, time, key, name_hashes_[slot]);
-    if (history.last_event_hash == 0) {
+    if (!history.has_first_event()) {
       history.first_event_hash = !key.empty() || has_date(time) ? hash : 0;
       history.begins_with_reversal = is_booked && rows.get_action(row) == RowAction::kReverse;
     }
+    if (stands_for_trade && is_booked) return;
     if (event.kind == EventKind::kTrade) {
       history.append_hashes(std::uint64_t{hash} << 32U | hash, hash_keyed_trade(event, key));
     } else {

@@ -138,7 +138,7 @@ class OpeningChecker {
         !(has_comparable_hashes && keeps_duplicates)) {
       refuse_overlap(book, history.times.first, has_comparable_hashes);
     }
-    if (!keeps_duplicates && ((has_hashes && relation != TimeRelation::kLater) || has_local_hashes(*row, history))) {
+    if (!keeps_duplicates && ((has_hashes && relation != TimeRelation::kLater) || has_legacy_hashes(*row, history))) {
       get_search().add_last_events(book, *row);
     }
     // Rows that state later dates are new, and need no search, which reads all events.
@@ -156,11 +156,13 @@ class OpeningChecker {
     }
   }
 
-  // Release 0.4.0 hashed a time without the offset in its column's name, so check_repeated_input cannot match it. Only
-  // a search then finds a repeated event that no date of the book's times reveals.
-  [[nodiscard]] bool has_local_hashes(const BookRow& row, const BookHistory& history) const {
-    return row.last_trade_hash == kUnknownTradeHash && history_.row_times.span.first.zone_minutes != 0 &&
-           (!has_date(row.last_time) || !has_date(history.times.first) || history.reversals);
+  // Release 0.4.0 hashed a time without the offset in its column's name, and hashed each reversal of a merge, so
+  // check_repeated_input cannot match those. Only a search then finds a repeated event that no date reveals.
+  [[nodiscard]] bool has_legacy_hashes(const BookRow& row, const BookHistory& history) const {
+    if (row.last_trade_hash != kUnknownTradeHash) return false;
+    return (history.reversals && history.last_event_hash >> 32U == 0) ||
+           (history_.row_times.span.first.zone_minutes != 0 &&
+            (!has_date(row.last_time) || !has_date(history.times.first) || history.reversals));
   }
 
   EventSearch& get_search() { return search_ ? *search_ : search_.emplace(input_); }

@@ -1,6 +1,5 @@
 // Amendments whose effect would depend on a filter, or on the division of the rows into files or nights.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/replay/reconciliation/night_replay.hpp"
 
@@ -180,16 +179,44 @@ TEST(AmbiguousReversal, AnExcludedCopyOfItIsNoTrade) {
   EXPECT_THAT(convert_events({make_file({reversal + "pending", reversal + "final"}, ",status")}, schema), SizeIs(1));
 }
 
-// See journal/bugs/input/amendments-depended-on-the-division.md.
-TEST(KnownIssueMergedChain, AReversalAtItsTradesTimeGivesTheHashesOfOneReplay) {
+TEST(MergedChain, AReversalAtItsTradesTimeGivesTheHashesOfOneReplay) {
   Schema schema = make_schema();
   schema.merges_by_time = true;
-  const std::vector texts{make_file({kTrade, "2,N,@13 11:00,,A,X,buy,5,5"}),
-                          make_file({"1,R,@13 10:00,@13 10:00,A,X,buy,100,5"})};
-  const std::string chained_closing = replay_night(replay_night("", {texts[0]}, schema), {texts[1]}, schema);
-  const std::string closing = replay_night("", texts, schema);
-  EXPECT_TRUE(parse_closing_text(chained_closing).at(0).state == parse_closing_text(closing).at(0).state);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chained_closing, closing), "chained_closing");
+  const std::string reversal = "1,R,@13 10:00,@13 10:00,A,X,buy,100,5";
+  const std::string earlier_trade = "2,N,@13 09:00,,A,X,buy,5,5";
+  const std::string later_trade = "3,N,@13 11:00,,A,X,buy,5,5";
+  for (const std::vector<std::string>& first :
+       std::vector<std::vector<std::string>>{{kTrade}, {earlier_trade, kTrade}, {kTrade, later_trade}}) {
+    for (const std::vector<std::string>& second : std::vector<std::vector<std::string>>{
+             {reversal}, {reversal, "4,N,@14 10:00,,A,X,split,2,"}, {"4,N,@14 10:00,,A,X,buy,1,5", reversal}}) {
+      const std::vector texts{make_file(first), make_file(second)};
+      const std::string closing = replay_night(replay_night("", {texts[0]}, schema), {texts[1]}, schema);
+      EXPECT_EQ(closing, replay_night("", texts, schema)) << texts[0] << texts[1];
+      EXPECT_THAT([&] { replay_night(closing, {make_file({reversal})}, schema); }, is_refused_with("already"));
+    }
+  }
+}
+
+// Release 0.4.0 hashed the reversal that it applied last, as a replay without a merge does.
+TEST(MergedChain, TheReversalsThatAnEarlierReleaseHasClosedAreNotRepeated) {
+  Schema schema = make_schema();
+  const std::string opening = replay_night("", {make_file({kTrade, "2,N,@13 11:00,,A,X,buy,5,5"})}, schema);
+  const std::string text = make_file({"1,R,@13 10:00,@13 10:00,A,X,buy,100,5", "2,R,@13 11:00,@13 11:00,A,X,buy,5,5"});
+  std::vector<BookRow> books = parse_closing_text(replay_night(opening, {text}, schema));
+  books.at(0).last_trade_hash = kUnknownTradeHash;
+  books.at(0).reversal_ids.clear();
+  schema.merges_by_time = true;
+  EXPECT_THAT([&] { replay_night(format_books_file(books), {text}, schema); },
+              is_refused_with("already has this event"));
+}
+
+TEST(MisdatedCancellation, TheNextDayIsNoOverlap) {
+  for (const std::vector<std::string>& rows :
+       std::vector<std::vector<std::string>>{{kTrade, "1,X,@14 12:00,,A,X,buy,100,5"},
+                                             {kTrade, "2,N,@14 12:00,,A,X,buy,7,5", "2,X,@13 11:00,,A,X,buy,7,5"}}) {
+    const std::string closing = replay_night("", {make_file(rows)}, make_schema());
+    EXPECT_NO_THROW(replay_night(closing, {make_file({"3,N,@14 09:00,,A,X,buy,1,5"})}, make_schema())) << rows[1];
+  }
 }
 
 }  // namespace
