@@ -24,8 +24,26 @@ A feed that writes the fee 0 in reversals is refused when the trade is in anothe
 Booking a row of a later day as a new trade would make one replay equal the chain without a refusal. It would also change the books of an input that 0.4.0 accepted, with no message, so I chose the refusal.
 Refusing each reinstatement in another file would refuse ordinary nights of hourly files.
 
+## A second reading
+A model that had not written these refusals read them, and found two that refuse ordinary nights.
+
+| Needless refusal | Cause | Fix | Test |
+|---|---|---|---|
+| A reversal whose copy is excluded by a filter on a status, such as `pending` | The second parse took every excluded row for a trade | A row whose action is a cancellation or a reversal defines no key | `AmbiguousReversal.AnExcludedCopyOfItIsNoTrade` |
+| With `reinstate_cancelled`, an earlier night's trade is reversed in an omitted account and booked in a selected one | Every hidden reversal counted as the cancellation of an omitted trade | It counts only if the second parse finds that trade | `AFilterOmitsAReversalOnlyIfItsTradeIsOfAnEarlierNight` |
+
+## A reinstatement after a split, on one day
+Two replays of one day gave 100, and one replay 200, if a split lay between a trade and its reinstatement in the second file. The join now records, for each book, the range from its first such trade to its last such reinstatement.
+If there is one, the stage `check reinstatements` reads the events again, and refuses a split, dividend, financing event, close-out or fee settlement in that range: by row, or by time with a merge
+(`ItIsInALaterFileThanASplitAfterItsTrade`). A cancellation and a reinstatement in one file need no range, because a replay of that file alone refuses the cancellation.
+
+A field in each book's summary would have saved the stage, but a merge loses the rows' edits, and every night would pay for it. One range for each book bounds the memory; it also refuses a split between two such reinstatements.
+The two closing files still differ in `last_event` and `last_trade` if no such event lies between, because one replay keeps the trade's time and index. Their amounts are equal.
+
+## The hashes of a merged chain
+A merge sorts a reversal that has its trade's time among the events of that trade's night, so it was the book's last event only in a chain. Sorting it later cannot work: one replay does not know where the nights divide.
+Comparing its time with the opening book's does not either, because a closing file lacks the time of the last trade. Now such a reversal leaves the hashes as they would be without it: if it is booked it adds none, and if it
+cancels its trade it stands for that trade (`MergedChain.*`). The list of reversals still refuses a second delivery. Release 0.4.0 had no such list, so its books are searched for the reversal's hash.
+
 ## What remains
-- Two replays of one day, with a split between a trade and its reinstatement in the second, still differ from one replay (`KnownIssueChainOfOneDay.*`). An exact refusal needs the position events
-  between the two rows, and the summary of a block sees only rows that become events.
-- With `--merge-by time`, a reversal that has its trade's time gives a chain other hashes than one replay, with equal amounts (`KnownIssueMergedChain.*`).
-- A reversal cannot state a rebate, because a negative fee may be a negated one. The message now names a remedy that works.
+A reversal cannot state a rebate, because a negative fee may be a negated one. The message now names a remedy that works.

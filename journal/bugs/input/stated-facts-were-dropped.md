@@ -24,7 +24,8 @@
 a name as a zone would make `Fill time` and `Deal time` incomparable, so outside brackets only listed names count.
 
 **Limits.** A real time on 1970-01-01 is still a time of day, because databases write those so. `--symbol-case upper` changes only ASCII letters, because stored runs and converted files
-have those names; `Müller` beside `MÜLLER` is refused.
+have those names; `Müller` beside `MÜLLER` is refused. Two ways to merge them were considered later, and both are worse than the refusal. Upper-casing all letters renames stored books, and the hash of a book's last event
+includes its name, so the first night after the upgrade could repeat the previous one. Keeping the first spelling makes the name depend on the night's first row, so a chain would be refused or differ from one replay.
 
 Converting the letters of all scripts was tried and undone: a model tester could then neither resume a run of release 0.4.0 with the account `MüLLER` nor replay its converted file,
 and a run's identity has those names. The refusal has the test `KnownIssueSymbolCase.UpperMergesNamesOfAnyScript`.

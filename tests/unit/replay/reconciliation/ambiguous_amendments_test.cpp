@@ -192,7 +192,8 @@ TEST(MergedChain, AReversalAtItsTradesTimeGivesTheHashesOfOneReplay) {
       const std::vector texts{make_file(first), make_file(second)};
       const std::string closing = replay_night(replay_night("", {texts[0]}, schema), {texts[1]}, schema);
       EXPECT_EQ(closing, replay_night("", texts, schema)) << texts[0] << texts[1];
-      EXPECT_THAT([&] { replay_night(closing, {make_file({reversal})}, schema); }, is_refused_with("already"));
+      EXPECT_THAT([&] { replay_night(closing, {make_file({reversal})}, schema); },
+                  is_refused_with("already|follows a split"));
     }
   }
 }

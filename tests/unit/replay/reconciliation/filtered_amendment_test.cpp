@@ -3,6 +3,8 @@
 
 #include <random>
 
+#include "base/field_codec.hpp"
+#include "replay/reconciliation/key_join.hpp"
 #include "unit/replay/reconciliation/night_replay.hpp"
 
 namespace rankscan::replay::test {
@@ -44,6 +46,41 @@ TEST(FilteredAmendment, TheOtherSideOfATradeMayBeAmended) {
   for (const char* rows :
        {"E1,,F,B,X,sell,100,5\nE1,,H,B,X,sell,100,5\n", "E1,,F,B,X,sell,100,5\nE1,,G,B,X,sell,100,6\n"}) {
     EXPECT_EQ(convert_events({kTrades + rows}, make_filtered_schema({"account", "A"}, false)).size(), 2);
+  }
+}
+
+// Every host gets the summary of each task.
+TEST(FilteredAmendment, TheSummaryOfAJoinDoesNotGrowWithTheOmittedCorrections) {
+  constexpr std::uint64_t kCorrectionCount = 1000;
+  const InputLayout layout{make_filtered_schema({"account", "A"}, true), {}};
+  ExternalSorter<KeyUse> uses(layout.limits);
+  for (std::uint64_t index = 0; index < kCorrectionCount; ++index) {
+    Row row{.index = index, .action = RowAction::kCancel};
+    row.amendment = {.referenced_key = std::to_string(index), .has_book = false, .is_omitted = true};
+    add_key_uses(layout, std::move(row), [&](const KeyUse& use) { uses.add_record(KeyUse(use)); });
+  }
+  uses.finish_input();
+  std::uint64_t check_count = 0;
+  const JoinOutput output{{}, {}, {}, [&](const OmittedKeyCheck& /*check*/) { ++check_count; }};
+  EXPECT_EQ(encode_fields(resolve_keys(layout, uses, output)).size(), encode_fields(JoinSummary()).size());
+  EXPECT_EQ(check_count, kCorrectionCount);
+}
+
+TEST(FilteredAmendment, ManyPartitionsFindTheFirstOmittedCorrectionWithoutATrade) {
+  constexpr int kTradeCount = 300;
+  const ReconciliationLimits limits{
+      .thread_count = 2, .chunk_bytes = 1000, .block_row_count = 100, .partition_bytes = 4000};
+  // With a reversal, stages join the keys. Otherwise each block does.
+  for (const bool has_reversal : {false, true}) {
+    std::string text = "id,action,account,symbol,side,quantity,price\n";
+    text += has_reversal ? "1,R,A,X,buy,1,5\n" : "1,N,A,X,buy,1,5\n";
+    for (int key = 2; key < kTradeCount + 2; ++key) text += fmt::format("{0},N,B,X,buy,1,5\n{0},C,B,X,buy,2,5\n", key);
+    Schema schema = make_amendment_schema();
+    schema.filters = {{"account", "A"}};
+    EXPECT_EQ(convert_files({text}, schema, limits).batch.events.size(), 1);
+    for (int key = 1000; key < 1020; ++key) text += fmt::format("{},C,B,X,buy,2,5\n", key);
+    EXPECT_THAT([&] { convert_files({text}, schema, limits); },
+                is_refused_with("line 603: the correction refers to the key .1000., but no trade of the omitted"));
   }
 }
 
