@@ -33,6 +33,7 @@ signal of its own, which starts a coordinator. The older signal does not, becaus
 `is_host_error` decides. `std::filesystem`, Python and C tasks throw plain `std::system_error`, so the error number decides for those, and `HostError` is for
 faults without one. Treating every `std::system_error` as a host's was rejected: a task that names a missing file would evict hosts until only a majority is left.
 `EACCES`, `std::bad_alloc` and a shared file system can do the same, so a stage stops evicting after four hosts in a row without a finished task.
+The first version asked whether any task had ended in the attempt, and let one task evict 11 of 24 hosts. The count of finished tasks must exceed its earlier maximum.
 
 A request for an eviction lives in the `LoopReporter` under the stage's key. It used to live in the task log or in the rounds, and the latter did not outlast the
 recovery of an enclosing loop.

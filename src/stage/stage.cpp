@@ -29,9 +29,8 @@ using Attempt = std::function<std::vector<std::byte>(input::HostRounds&, input::
 
 // The bits of an origin that depend only on the job and the members.
 constexpr std::uint64_t kWriterMask = UINT64_MAX << 40U;
-// Of evictions in a row after which another host has failed before any task has finished. Such an error is of the
-// input, or of a file system that the hosts share.
-constexpr int kMaxFruitlessEvictionCount = 3;
+// Evictions without a further finished task. An error that outlasts them is of the input, or of a shared file system.
+constexpr std::uint64_t kMaxFruitlessEvictionCount = 4;
 
 loop::LoopConfiguration describe_configuration(const StageDescription& description) {
   loop::LoopConfiguration configuration{.settings = {{"stage", description.name}}, .has_identity = true};
@@ -63,7 +62,13 @@ class StageRunner {
         network_(input::get_host_network(communicator)),
         rounds_(communicator, network_->get_client(),
                 {.is_stop_requested = [this] { return is_stop_requested(); },
-                 .on_progress = make_progress_callback(description, loop::get_result_log(communicator).get_progress()),
+                 .on_progress =
+                     [this,
+                      report = make_progress_callback(description, loop::get_result_log(communicator).get_progress())](
+                         const StageProgress& progress) {
+                       record_progress(progress);
+                       report(progress);
+                     },
                  .stage_key = description.compute_key()}) {}
 
   std::vector<std::byte> run_with_recovery() {
@@ -100,6 +105,13 @@ class StageRunner {
            !detail::Lane(communicator_).run_idle_callback();
   }
 
+  void record_progress(const StageProgress& progress) {
+    if (progress.stage == progress_stage_ && progress.finished_task_count <= finished_task_count_) return;
+    progress_stage_ = progress.stage;
+    finished_task_count_ = progress.finished_task_count;
+    progress_eviction_count_ = communicator_.get_eviction_count();
+  }
+
   // Returns false if the ranks must recover for a drain.
   bool try_attempt() {
     const detail::LoopState& state = detail::get_loop_state(communicator_);
@@ -107,7 +119,7 @@ class StageRunner {
     if (state.is_subgroup) state.reporter->publish_release(ReleaseState::kUnknown);
     const ScopedLoopSignal signal(state.reporter, LoopSignal::kRecoverable);
     const ScopedLoopSignal stage_signal(state.reporter, LoopSignal::kInStage);
-    rounds_.begin_attempt(fruitless_eviction_count_ < kMaxFruitlessEvictionCount);
+    rounds_.begin_attempt(communicator_.get_eviction_count() < progress_eviction_count_ + kMaxFruitlessEvictionCount);
     is_in_attempt_ = true;
     try {
       if (description_.check_arguments) description_.check_arguments();
@@ -136,13 +148,6 @@ class StageRunner {
     const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
     const bool has_finished_task = rounds_.get_activity().has_finished_task.exchange(false);
     const bool has_run_task = rounds_.get_activity().has_run_task.exchange(false);
-    const std::uint64_t eviction_count = communicator_.get_eviction_count();
-    const bool follows_eviction = std::exchange(eviction_count_, eviction_count) != eviction_count;
-    if (has_finished_task || !is_requested) {
-      fruitless_eviction_count_ = 0;
-    } else if (follows_eviction) {
-      ++fruitless_eviction_count_;
-    }
     timeouts_.record_hosts(detail::get_loop_state(communicator_).host_set_id);
     // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it. Only a
     // leader knows that.
@@ -167,8 +172,10 @@ class StageRunner {
   bool is_in_attempt_ = false;
   std::optional<std::string> agreed_message_;
   loop::AttemptCounter timeouts_;
-  std::uint64_t eviction_count_ = communicator_.get_eviction_count();  // At the latest failure.
-  int fruitless_eviction_count_ = 0;
+  // The furthest that the stage has come, and the job's evictions by then. Tasks that run again do not count.
+  std::string progress_stage_;
+  std::uint64_t finished_task_count_ = 0;
+  std::uint64_t progress_eviction_count_ = communicator_.get_eviction_count();
 };
 
 }  // namespace

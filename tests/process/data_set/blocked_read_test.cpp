@@ -49,6 +49,12 @@ TEST_F(DataSetWait, AReadInRunStageGetsTheOnlyCopyFromAHostThatHasReturnedWithou
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(DataSetWait, AHostErrorThatEveryHostMeetsEvictsOnlyFour) {
+  start_program("-n 14 --virtual-nodes 14 --takeover-after 20s --max-restarts 3", "forbidden");
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_NE(result.standard_output.find(" 4 evictions: Permission denied"), std::string::npos) << result;
+}
+
 // The spare has the directory of the earlier job's only host.
 TEST_F(DataSetWait, OpeningASetGetsItsCommitRecordFromAHostWithoutRanks) {
   start_program("-n 4", "write", 2);

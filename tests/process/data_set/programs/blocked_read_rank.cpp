@@ -6,6 +6,7 @@
 //   loop       Opens it with that io_timeout, and runs a loop on it.
 //   stage      Writes it. In one run_stage, each rank prints "waiting", waits for the file "../gate", and reads all
 //   cells.
+//   forbidden  Runs a task that fails with EACCES on every host, and prints the job's evictions.
 //   open       Waits in the same way, recovers once, and opens it with waits_for_partitions.
 #include <cstdio>
 #include <thread>
@@ -63,6 +64,15 @@ void open_after_gate(rankscan::Communicator& job) {
   static_cast<void>(open_data_set(job, "set", {.waits_for_partitions = true}).value());
 }
 
+void run_forbidden_task(rankscan::Communicator& job) try {
+  const auto run_task = [](const rankscan::TaskContext&) -> std::vector<std::byte> {
+    throw std::system_error(std::make_error_code(std::errc::permission_denied));
+  };
+  run_tasks(job, std::vector<rankscan::Task>(1), run_task, {});
+} catch (const rankscan::Error& error) {
+  std::printf("%d evictions: %s\n", static_cast<int>(job.get_eviction_count()), error.what());
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
@@ -72,6 +82,8 @@ int main(int argument_count, char** arguments) try {
     run_loop(job);
   } else if (mode == "stage") {
     read_in_stage(job);
+  } else if (mode == "forbidden") {
+    run_forbidden_task(job);
   } else if (mode == "open") {
     open_after_gate(job);
   } else {
