@@ -105,6 +105,18 @@ void RequestServer::set_max_connection_count(std::size_t count) {
 void RequestServer::accept_connections(const std::stop_token& stop_token) {
   // The kernel keeps a silent connection for a second, so a client's greeting usually arrives before its acceptance.
   set_socket_option(listener_.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+  while (!stop_token.stop_requested()) {
+    try {
+      poll_connections(stop_token);
+    } catch (const std::bad_alloc&) {
+      // The affected connection is closed, and its client retries.
+      std::erase_if(pending_connections_, [](const PendingConnection& pending) { return !pending.socket.is_open(); });
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+}
+
+void RequestServer::poll_connections(const std::stop_token& stop_token) {
   for (Nanoseconds check_time = 0; !stop_token.stop_requested();) {
     std::vector<pollfd> entries;
     entries.reserve(pending_connections_.size() + 1);
@@ -195,12 +207,13 @@ void RequestServer::watch_connection(Connection& connection, int operation) {
 // A handler may wait for the request of another connection.
 void RequestServer::keep_worker_waiting() {
   if (waiting_worker_count_ > 0) return;
-  const auto worker = workers_.emplace(workers_.end());
   try {
-    *worker = std::jthread(&RequestServer::run_worker, this, worker);
+    std::list<std::jthread> worker(1);
+    worker.front() = std::jthread(&RequestServer::run_worker, this, worker.begin());
+    workers_.splice(workers_.end(), worker);
     ++waiting_worker_count_;
-  } catch (const std::system_error&) {
-    workers_.erase(worker);  // The next request or connection tries again.
+  } catch (const std::exception&) {
+    return;  // There is no thread or no memory. The next request or connection tries again.
   }
 }
 

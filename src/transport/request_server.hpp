@@ -62,6 +62,7 @@ class RequestServer {
   };
 
   void accept_connections(const std::stop_token& stop_token);
+  void poll_connections(const std::stop_token& stop_token);
   void accept_connection();
   void check_greeting(FileDescriptor socket, const std::stop_token& stop_token);
   void wait_for_free_connection(const std::stop_token& stop_token);

@@ -15,6 +15,7 @@
 #include "system/polling.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
+#include "unit/transport/test_support.hpp"
 
 namespace rankscan::transport {
 namespace {
@@ -211,6 +212,27 @@ TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient)
   expect_echo(idle_stream, "second");
   SecureStream stream = connect_client();
   expect_echo(stream, "third");
+}
+
+TEST_F(RequestServerTest, AFailedAllocationCostsAtMostOneConnection) {
+  int index = 0;
+  for (bool has_failed = true; has_failed; ++index) {
+    start_server();
+    select_failing_allocation(index);
+    try {
+      // If the server could not start a worker, the next connection lets it try again.
+      SecureStream stream = connect_client();
+      const SecureStream other_stream = connect_client();
+      expect_echo(stream, "first");
+    } catch (const StreamError&) {
+      EXPECT_TRUE(select_failing_allocation(-1));
+    }
+    has_failed = select_failing_allocation(-1);
+    SecureStream stream = connect_client();
+    expect_echo(stream, "second");
+    server_.reset();
+  }
+  EXPECT_GT(index, 5);
 }
 
 using KnownIssueRequestServer = RequestServerTest;
