@@ -150,6 +150,8 @@ std::shared_ptr<const std::byte> File::map_range(std::uint64_t offset, std::size
   if (size == 0) return nullptr;
   void* const address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_.get(), static_cast<off_t>(offset));
   if (address == MAP_FAILED) throw_file_error("map", name_);
+  ::madvise(address, size, MADV_DONTDUMP);
+  ::madvise(address, size, MADV_DONTFORK);
   return {static_cast<const std::byte*>(address), [address, size](const std::byte*) { ::munmap(address, size); }};
 }
 

@@ -126,6 +126,7 @@ std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count) {
   void* const memory =
       ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) check_system_call(-1, "map the launcher's shared memory");
+  ::madvise(memory, byte_count, MADV_DONTDUMP);
   return {static_cast<std::byte*>(memory), [byte_count](std::byte* address) { ::munmap(address, byte_count); }};
 }
 

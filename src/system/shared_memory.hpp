@@ -21,7 +21,8 @@ FileDescriptor create_shared_memory(std::size_t byte_count);
 // process. Throws Error(kResourceExhausted).
 void allocate_shared_pages(const FileDescriptor& memory, std::uint64_t offset, std::uint64_t byte_count);
 
-// Sparse zero bytes, which children that are forked afterwards share. Throws Error(kResourceExhausted).
+// Sparse zero bytes, which children that are forked afterwards share until they execute a program. It is excluded from
+// core dumps. Throws Error(kResourceExhausted).
 std::shared_ptr<std::byte> map_inherited_memory(std::size_t byte_count);
 
 // Asks the kernel to replace the pages that overlap `range` of a SharedMapping with huge pages, in all processes. It

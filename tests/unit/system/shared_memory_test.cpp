@@ -1,15 +1,19 @@
 #include "system/shared_memory.hpp"
 
+#include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <bit>
+#include <fstream>
 #include <optional>
 #include <thread>
 
 #include "error_matcher.hpp"
 #include "system/clock.hpp"
+#include "system/file.hpp"
 #include "system/futex.hpp"
 
 namespace rankscan {
@@ -27,6 +31,25 @@ TEST(SharedMemory, IsSparseSharedAndOfFixedSize) {
   ASSERT_EQ(::fstat(memory.get(), &file_status), 0);
   EXPECT_LE(file_status.st_blocks * S_BLKSIZE, 2 << 20);  // At most one huge page.
   EXPECT_NE(::ftruncate(memory.get(), 0), 0);
+}
+
+// The line VmFlags of the mapping that starts at `address`.
+std::string read_mapping_flags(const void* address) {
+  std::ifstream mappings("/proc/self/smaps");
+  const std::string prefix = fmt::format("{:08x}-", std::bit_cast<std::uintptr_t>(address));
+  bool is_found = false;
+  for (std::string line; std::getline(mappings, line);) {
+    is_found = is_found || line.starts_with(prefix);
+    if (is_found && line.starts_with("VmFlags:")) return line;
+  }
+  return "";
+}
+
+TEST(SharedMemory, IsExcludedFromCoreDumpsAndFromChildrenThatDoNotNeedIt) {
+  const auto is_excluded = testing::AllOf(testing::HasSubstr(" dd"), testing::HasSubstr(" dc"));
+  EXPECT_THAT(read_mapping_flags(SharedMapping(create_shared_memory(1)).get_address()), is_excluded);
+  EXPECT_THAT(read_mapping_flags(File::create_in_memory("table").map_range(0, 1).get()), is_excluded);
+  EXPECT_THAT(read_mapping_flags(map_inherited_memory(1).get()), testing::HasSubstr(" dd"));
 }
 
 TEST(SharedMemory, ReportsTheFileSizeLimit) {
