@@ -103,6 +103,7 @@ template <typename Function>
   const auto yield_core = [] { invoke_system_call(SYS_sched_yield); };
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
+  protocol::WaitClock clock;
   std::uint64_t spin_progress = UINT64_MAX;
   bool is_wait_published = false;
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
@@ -129,7 +130,7 @@ template <typename Function>
     }
     const Nanoseconds now = get_time();
     if (has_idle_callback_) idle_time = run_idle_callback(pending, now, idle_time);
-    Nanoseconds wake_time = engine_.run_timers(pending, now);
+    Nanoseconds wake_time = engine_.run_timers(pending, clock, now);
     if (has_idle_callback_) wake_time = std::min(wake_time, idle_time);
     if (std::exchange(spin_progress, engine_.get_progress_count()) != engine_.get_progress_count()) {
       progress_time = now;

@@ -17,6 +17,10 @@ constexpr Nanoseconds kInterruptedCallDeadlineNs = 10'000'000'000;
 // The view change timeout counts only time in which the rank runs: it wakes this often, and credits at most two
 // intervals.
 constexpr Nanoseconds kViewChangeTickCount = 8;
+// The same for the time up to the deadline. A busy machine can delay a rank by less than kMinStopNs, which counts.
+constexpr Nanoseconds kDeadlineTickCount = 8;
+constexpr Nanoseconds kMinDeadlineTickNs = 100'000'000;
+constexpr Nanoseconds kMinStopNs = 250'000'000;
 
 // A reserve lets a rank that gives up be scheduled within the timeout. Scheduling delays on a busy machine do not
 // shrink with the timeout, so the reserve has a floor.
@@ -73,6 +77,17 @@ void FailureTracker::interrupt_wait(PendingCall& pending, Nanoseconds now) {
   if (pending.deadline == 0) pending.deadline = deadline_ns_ == kNever ? kNever : now + deadline_ns_;
   if (is_catching_up()) pending.deadline = std::min(pending.deadline, now + kMaxCatchUpNs);
   return now < pending.deadline ? pending.deadline : run_view_change_timer(now);
+}
+
+[[gnu::hot]] Nanoseconds FailureTracker::exclude_stopped_time(PendingCall& pending, WaitClock& clock,
+                                                              Nanoseconds now) const {
+  if (deadline_ns_ == kNever || has_timed_out_ || phase_ != Phase::kUndecided) return kNever;
+  const Nanoseconds delay_ns = now - clock.due_time;
+  if (delay_ns > kMinStopNs && pending.deadline != 0 && !std::exchange(clock.has_excluded_time, true)) {
+    pending.deadline = add_duration(pending.deadline, delay_ns);
+  }
+  clock.due_time = now + std::max(deadline_ns_ / kDeadlineTickCount, kMinDeadlineTickNs);
+  return clock.due_time;
 }
 
 Nanoseconds FailureTracker::run_view_change_timer(Nanoseconds now) {

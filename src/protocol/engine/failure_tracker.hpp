@@ -10,6 +10,12 @@
 
 namespace rankscan::protocol {
 
+// The state of FailureTracker::exclude_stopped_time in one blocking wait.
+struct WaitClock {
+  Nanoseconds due_time = kNever;
+  bool has_excluded_time = false;
+};
+
 class FailureTracker {
  public:
   FailureTracker(const SharedRegion& region, const LaneControl& control, int rank, Platform& platform);
@@ -41,6 +47,9 @@ class FailureTracker {
   void set_timeout(Nanoseconds timeout_ns);
   // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
   Nanoseconds run_timer(PendingCall& pending, Nanoseconds now);
+  // A rank that blocks on `pending` calls this before run_timer(), and again by the returned time. A much later call
+  // means that the rank was stopped, and postpones the deadline: once in a wait, as a slow operator looks the same.
+  Nanoseconds exclude_stopped_time(PendingCall& pending, WaitClock& clock, Nanoseconds now) const;
 
   // A deadline has passed a while ago, and the agent has published nothing.
   [[nodiscard]] bool is_decision_overdue() const {

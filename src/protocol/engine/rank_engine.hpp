@@ -38,6 +38,11 @@ class RankEngine {
   // Enforces the timeout of `pending`, which runs from the first such call for a goal, and requests lost messages.
   // Returns when to call poll() again at the latest.
   Nanoseconds run_timers(PendingCall& pending, Nanoseconds now);
+  // The same for a driver that blocks until the goal is reached. Time in which it is stopped does not count.
+  Nanoseconds run_timers(PendingCall& pending, WaitClock& clock, Nanoseconds now) {
+    const Nanoseconds tick_time = failure_.exclude_stopped_time(pending, clock, now);
+    return std::min(run_timers(pending, now), tick_time);
+  }
 
   // Advances all queued calls and requests lost messages, without starting a timeout.
   void advance_calls(Nanoseconds now);

@@ -1,6 +1,5 @@
 // A job whose ranks and agent are all stopped for longer than the timeout, as by Ctrl-Z.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,9 +16,8 @@ void suspend_process_group() {
   EXPECT_EQ(Subprocess({"setsid", "--wait", "sh", "-c", kScript, std::to_string(::getpgrp())}).wait().exit_status, 0);
 }
 
-// See journal/bugs/calls/suspended-job-times-out.md.
 // Rank 0 suspends the job from within its barrier, and rank 1 enters that barrier when rank 0 has continued to wait.
-TEST(KnownIssueSuspendedJob, DoesNotTimeOut) {
+TEST(SuspendedJob, DoesNotTimeOut) {
   const Records records = run_processes("-n 2 --timeout 3s", [] {
     sigset_t release_signal;
     ::sigemptyset(&release_signal);
@@ -46,7 +44,7 @@ TEST(KnownIssueSuspendedJob, DoesNotTimeOut) {
     if (job.rank() == 0 && idle_count < 3) ::kill(late_process[0], SIGUSR1);
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "timeout");
+  EXPECT_EQ(records.at(0).at(0), describe_status({}));
 }
 
 }  // namespace
