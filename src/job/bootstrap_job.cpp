@@ -67,7 +67,8 @@ nlohmann::json describe_first_host(ForeignJob& job, const std::vector<std::strin
 
 }  // namespace
 
-ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment) {
+ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment,
+                                    std::uint64_t rendezvous_slot) {
   if (bootstrap.rank < 0 || bootstrap.rank >= bootstrap.size || !bootstrap.all_gather) {
     throw Error(StatusCode::kInvalidArgument,
                 fmt::format("Bootstrap has rank {} and size {}; it needs a rank below its size, and all_gather",
@@ -75,6 +76,7 @@ ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environmen
   }
   ForeignJob job{.options = read_launch_options(environment), .rank = bootstrap.rank};
   job.options.rank_count = bootstrap.size;
+  job.options.rendezvous = select_rendezvous_slot(job.options.rendezvous, rendezvous_slot);
   job.options.is_pinning_disabled |= !bootstrap.may_bind_threads;
   const std::string machine = get_machine_identity(environment);
   const std::vector<std::string> machines = gather_contributions(bootstrap, machine);

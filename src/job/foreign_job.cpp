@@ -260,9 +260,13 @@ bool describes_several_ranks(const Environment& environment) {
 
 std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index) {
   if (index == 0) return rendezvous;
+  return select_rendezvous_slot(rendezvous, kShiftedRendezvousCount + (index - 1) % kShiftedRendezvousCount);
+}
+
+std::string select_rendezvous_slot(const std::string& rendezvous, std::uint64_t slot) {
+  if (slot == 0) return rendezvous;
   // An agent's endpoints take the first free ports above its own.
-  const std::uint64_t offset =
-      (kShiftedRendezvousCount + (index - 1) % kShiftedRendezvousCount) * kRendezvousPortInterval;
+  const std::uint64_t offset = slot * kRendezvousPortInterval;
   std::vector<std::string> names = split_rendezvous(rendezvous);
   for (std::string& name : names) {
     std::smatch match;

@@ -41,8 +41,12 @@ bool describes_several_ranks(const Environment& environment);
 // `rendezvous` itself, and the others repeat after kShiftedRendezvousCount. Returns an address unchanged if it is
 // malformed, or if its port is too high.
 std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index);
+// The same with the ports raised by `slot` intervals. The slots below kShiftedRendezvousCount are for Bootstraps.
+std::string select_rendezvous_slot(const std::string& rendezvous, std::uint64_t slot);
 
-// Collective over the bootstrap's ranks. Throws Error.
-ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment);
+// Collective over the bootstrap's ranks. The `rendezvous_slot` of rank 0 applies to a configured rendezvous. Throws
+// Error.
+ForeignJob exchange_job_description(const Bootstrap& bootstrap, const Environment& environment,
+                                    std::uint64_t rendezvous_slot = 0);
 
 }  // namespace rankscan::job

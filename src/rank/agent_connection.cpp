@@ -25,13 +25,27 @@ std::mutex reservation_mutex;
 // The rank count of an open communicator of a Bootstrap that has the configured rendezvous.
 std::weak_ptr<const int> bootstrap_rank_count;
 
+// The open communicators with these slots of the rendezvous, of which this process is rank 0 or the first connect().
+std::array<std::weak_ptr<const std::uint64_t>, job::kShiftedRendezvousCount> slot_reservations;
+
+// Rank 0 chooses the slot for all ranks. If all are reserved, it takes the first, and the ranks report that port's use.
+std::shared_ptr<const std::uint64_t> reserve_rendezvous_slot(const Bootstrap& bootstrap) {
+  const std::lock_guard lock(reservation_mutex);
+  const auto entry = std::ranges::find_if(slot_reservations, [](const auto& slot) { return slot.expired(); });
+  if (bootstrap.rank != 0 || entry == slot_reservations.end()) return std::make_shared<const std::uint64_t>(0);
+  auto slot = std::make_shared<const std::uint64_t>(entry - slot_reservations.begin());
+  *entry = slot;
+  return slot;
+}
+
 // The rendezvous stays reserved until the returned function is destroyed.
-std::function<void()> reserve_bootstrap_rendezvous(const job::ForeignJob& job) {
-  if (job.options.rendezvous != job::read_launch_options(job::get_process_variable).rendezvous) return {};
+std::function<void()> reserve_bootstrap_rendezvous(const job::ForeignJob& job,
+                                                   const std::shared_ptr<const std::uint64_t>& slot) {
+  if (job.options.rendezvous != job::read_launch_options(job::get_process_variable).rendezvous) return [slot] {};
   const auto reservation = std::make_shared<const int>(job.options.rank_count);
   const std::lock_guard lock(reservation_mutex);
   if (bootstrap_rank_count.expired()) bootstrap_rank_count = reservation;
-  return [reservation] {};
+  return [reservation, slot] {};
 }
 
 // Gives `job` the next rendezvous that no open communicator of this process has. The returned function records the
@@ -56,7 +70,7 @@ std::function<void()> reserve_rendezvous(job::ForeignJob& job) {
     }
   }
   const auto reservation = std::make_shared<const std::uint64_t>(index);
-  if (index != 0) get_reservation() = reservation;
+  (index == 0 ? slot_reservations.front() : get_reservation()) = reservation;
   job.options.rendezvous = job::shift_rendezvous(job.options.rendezvous, index);
   // An earlier communicator that only another rank has kept open may still have that port.
   job.options.identity.parameters.push_back({"the index of the connect() call", std::to_string(index)});
@@ -82,8 +96,10 @@ FileDescriptor wait_for_socket(const std::function<FileDescriptor()>& open_socke
 AgentConnection join_foreign_job(const ConnectOptions& options) {
   // All ranks call connect() equally often, and each call gets its own agent.
   static std::atomic<std::uint64_t> connect_count = 0;
-  job::ForeignJob job = options.bootstrap ? job::exchange_job_description(*options.bootstrap, job::get_process_variable)
-                                          : job::detect_foreign_job(job::get_process_variable);
+  const auto slot = options.bootstrap ? reserve_rendezvous_slot(*options.bootstrap) : nullptr;
+  job::ForeignJob job = options.bootstrap
+                            ? job::exchange_job_description(*options.bootstrap, job::get_process_variable, *slot)
+                            : job::detect_foreign_job(job::get_process_variable);
   if (!options.bootstrap) job::claim_rank_start(job);
   // Every rank reads the file, so that every rank reports a bad one.
   if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
@@ -99,7 +115,7 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
                              .recover_timeout_ns = job::get_recover_timeout(job.options, job.spans_machines()),
                              .is_agent_unsupervised = true};
   if (job.spans_machines()) {
-    connection.on_success = options.bootstrap ? reserve_bootstrap_rendezvous(job) : reserve_rendezvous(job);
+    connection.on_success = options.bootstrap ? reserve_bootstrap_rendezvous(job, slot) : reserve_rendezvous(job);
   }
   if (job.is_first_local_rank) {
     const FileDescriptor listener = wait_for_socket(

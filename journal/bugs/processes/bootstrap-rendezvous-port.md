@@ -11,5 +11,7 @@
 
 **Test.** `RepeatedConnect.ACommunicatorOfABootstrapKeepsTheFirstRendezvousPort`.
 
-**Limit.** From reading the code: a program that is linked to the static library has a count of its own, and two open communicators of a `Bootstrap` still share the
-configured port. Both fail with an error. `KnownIssueRepeatedConnect.TwoCommunicatorsOfABootstrapAreOpen` shows the second.
+**Two communicators of a `Bootstrap`** also shared the configured port. Its rank 0 now takes the first of 32 ports, 64 apart, that no open communicator of its process has,
+and the all-gather carries that address. Endpoints already leave those ports free. `RepeatedConnect.TwoCommunicatorsOfABootstrapAreOpen` shows it.
+
+**Limit.** From reading the code: a program that is linked to the static library has a count of its own, and fails with an error.

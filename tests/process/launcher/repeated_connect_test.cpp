@@ -67,12 +67,8 @@ TEST(RepeatedConnect, MoreOpenCommunicatorsThanRendezvousPortsAreRefused) {
   }
 }
 
-// See journal/bugs/processes/bootstrap-rendezvous-port.md.
-TEST(KnownIssueRepeatedConnect, TwoCommunicatorsOfABootstrapAreOpen) {
-  const TemporaryDirectory directory;
-  const auto ranks = start_ranks(directory, 2, R"(RANKSCAN_HOST=$GROUP_RANK "$0" 1 twice)");
-  const auto has_port_conflict = testing::ContainsRegex("belongs to another job|is in use");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ranks[0]->wait().standard_output, testing::Not(has_port_conflict)), "error: ");
+TEST(RepeatedConnect, TwoCommunicatorsOfABootstrapAreOpen) {
+  expect_success(2, R"(RANKSCAN_HOST=$GROUP_RANK "$0" 1 twice)");
 }
 
 // See journal/bugs/processes/repeated-connect.md. Ranks 2 and 3 keep the agents of call 2 running, whose port call 34
