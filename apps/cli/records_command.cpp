@@ -56,6 +56,10 @@ std::vector<std::filesystem::path> list_existing_directories(const std::vector<s
 void check_directories(const std::vector<std::string>& names) {
   const std::vector<std::filesystem::path> paths(names.begin(), names.end());
   for (const storage::Directory& directory : storage::make_directories(paths)) {
+    if (storage::is_unused_directory(directory)) {
+      fmt::print("{} is unused: its host had no ranks when the run was committed\n", directory.get_path());
+      continue;
+    }
     const std::size_t range_count = storage::check_committed_directory(directory);
     fmt::print("{} is intact, with {} ranges of its commit record\n", directory.get_path(), range_count);
   }
@@ -124,7 +128,8 @@ void export_records(const RecordsOptions& options) try {
              summary.byte_count, options.export_directory);
 } catch (const Error& error) {
   // Any exception of a task has the code of a usage error.
-  throw std::runtime_error(error.what());
+  if (error.status().code() == StatusCode::kInvalidArgument) throw std::runtime_error(error.what());
+  throw;
 }
 
 void add_selection_options(CLI::App& command, replay::PrintOptions& options) {

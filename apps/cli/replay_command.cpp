@@ -16,11 +16,13 @@
 #include "common/process_metrics.hpp"
 #include "rankscan/data_set.hpp"
 #include "replay/export/export_stage.hpp"
+#include "replay/worker/background_task.hpp"
 #include "replay/worker/launcher_closing.hpp"
 #include "replay/worker/launcher_export.hpp"
 #include "replay/worker/notice_channel.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
+#include "storage/catalog/directory_check.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/random_id.hpp"
@@ -73,6 +75,18 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
   launcher_export.complete_marker(summary->marker, progress);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("the job is complete, but {}", error.what()));
+}
+
+// No result depends on the marker, so a failed or blocked disk neither fails this host nor delays its exit for long.
+void record_output_use(const replay::ReplayConfig& config, bool has_ranks) try {
+  constexpr Nanoseconds kMaxTimeoutNs = 2'000'000'000;
+  if (config.output_directory.empty()) return;
+  const storage::Directory directory =
+      storage::make_directories(std::array{std::filesystem::path(config.output_directory)}).front();
+  replay::run_with_timeout([directory, has_ranks] { storage::update_unused_marker(directory, has_ranks); },
+                           std::min(config.io_timeout_ns, kMaxTimeoutNs));
+} catch (const std::runtime_error& error) {
+  print_diagnostic(fmt::format("warning: {}", error.what()));
 }
 
 void report_missing_result(const ReplayOptions& options) {
@@ -169,6 +183,7 @@ int run_replay(ReplayOptions options) {
                      notices ? notices->read_received_books() : std::vector<std::byte>(), input);
   // The reader of the standard output may take any time.
   return watchdog.run_unwatched([&] {
+    record_output_use(config, monitor.has_result());
     if (monitor.has_result()) print_result(options, monitor);
     return EXIT_SUCCESS;
   });

@@ -14,6 +14,13 @@
 namespace rankscan::storage {
 namespace {
 
+constexpr std::string_view kUnusedMarkerName = "unused";
+
+bool has_commit_file(const Directory& directory) {
+  return std::ranges::any_of(directory.list_files(),
+                             [](const std::string& name) { return parse_commit_name(name).has_value(); });
+}
+
 // Returns the checksums of `ranges`, from the intact extents of their file. A replaced process may have extended it.
 std::vector<std::uint64_t> hash_ranges(PartReader reader, const Manifest& manifest,
                                        std::span<const CommittedRange> ranges) {
@@ -46,6 +53,19 @@ void flush_stored_files(const Directory& directory, bool includes_output) {
       run_if_permitted([&] { directory.flush_file(name); });
     }
   }
+}
+
+void update_unused_marker(const Directory& directory, bool has_ranks) {
+  if (!has_ranks && !has_commit_file(directory)) {
+    directory.create();
+    directory.publish_file(kUnusedMarkerName, {});
+  } else if (directory.read_status(kUnusedMarkerName)) {
+    directory.remove_file(kUnusedMarkerName);
+  }
+}
+
+bool is_unused_directory(const Directory& directory) {
+  return directory.read_status(kUnusedMarkerName) && !has_commit_file(directory);
 }
 
 std::size_t check_committed_directory(const Directory& directory) {

@@ -616,6 +616,25 @@ TEST_F(LocalDisks, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved) {
   EXPECT_EQ(read_file(path), read_file(moved_path));
 }
 
+TEST_F(LocalDisks, TheDirectoryCheckTellsAHostWithoutRanksFromALostCommitRecord) {
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] { join_spare(""); }));
+  for (const auto& [host, process] : hosts) ASSERT_EQ(process->wait().exit_status, 0);
+  const ProcessResult spare_check = run_rankscan("records --check-directory", {get_output_path(kSpare)});
+  EXPECT_EQ(spare_check.exit_status, 0) << spare_check;
+  EXPECT_THAT(spare_check.standard_output, HasSubstr("is unused"));
+
+  // The resume gives that directory to a host with ranks.
+  std::filesystem::remove_all(get_output_path(kFaultyHost));
+  std::filesystem::rename(get_output_path(kSpare), get_output_path(kFaultyHost));
+  start_hosts("--resume --timeout 30s --evict-slow-hosts never");
+  expect_all_records({0, 1, 2, 3});
+  for (const auto& entry : std::filesystem::directory_iterator(get_output_path(kFaultyHost))) {
+    if (entry.path().filename().string().starts_with("commit-")) std::filesystem::remove(entry.path());
+  }
+  EXPECT_THAT(run_rankscan("records --check-directory", {get_output_path(kFaultyHost)}).standard_error,
+              HasSubstr("has no intact commit record"));
+}
+
 TEST_F(LocalDisks, OnlyHostsWithAStoredRunNeedTheResumeOption) {
   workload = "--generate 40000 --steps 100";
   const auto run_hosts = [&](int expected_status) {
