@@ -11,7 +11,10 @@
 namespace rankscan::cli {
 
 void print_error(const std::exception& error) {
-  if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
+  const auto* const library_error = dynamic_cast<const Error*>(&error);
+  if (library_error != nullptr && library_error->status().cause() == FailureCause::kJobComplete) {
+    print_diagnostic("the other hosts have completed the job without this rank");
+  } else if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr) {
     std::fputs("rankscan: error: out of memory\n", stderr);  // Logging would allocate.
   } else {
     print_diagnostic(std::string("error: ") + error.what());

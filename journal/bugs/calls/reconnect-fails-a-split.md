@@ -1,4 +1,4 @@
-# One rank's next `connect()` fails the others' `split` (open)
+# One rank's next `connect()` fails the others' `split`
 
 **Found by** an independent model tester of the client interfaces.
 
@@ -6,7 +6,11 @@
 
 **Cause.** To the agents, a new connection is a recovery of the job. `AgentCore::update_sub_communicator` ends every pending split once a rank waits for one, because that rank may be a member that will never join the split.
 
-**Not fixed,** and no fix was built. Exempting a split whose members share a healthy subgroup is unsound: the agent does not know that this subgroup is the parent, and a member's `recover()` would then leave the
-others waiting until `--recover-timeout`. Asking the members' hosts whether a member waits, as the departure queries do, is left to try.
+**Fix.** If an open subgroup could be the parent, the split continues, and its hosts send the [departure queries](split-after-closures.md). A host now also answers them if one
+of the split's members waits for the job, which ends the split as before. The exemption alone would be unsound: a member's `recover()` would leave the others
+waiting until `--recover-timeout`.
 
-**Test.** `KnownIssueReconnect.DoesNotFailTheSplitOfOtherRanks`.
+**Cost.** Such a split fails after 1/32 of the timeout instead of at once. The empty reply is new in protocol version 9.
+
+**Tests.** `Reconnect.DoesNotFailTheSplitOfOtherRanks` and `AMemberThatRecoversTheJobFailsTheFormationOfItsSubgroup`, on one host and on three. The first replaces a test that was
+expected to fail, and that repeated its split for 20 s.

@@ -61,6 +61,10 @@ bool ends_formation(const Decision& job_decision, const CommunicatorMap& communi
   return std::ranges::any_of(child.get_job_ranks(), has_closed) && !has_possible_parent_subgroup(communicators, child);
 }
 
+Status make_recover_status() {
+  return {StatusCode::kRankFailed, FailureCause::kRecoverCalled, "a rank of the job called recover()"};
+}
+
 // After the disposal of `child`, a late member would create it again, and wait alone until the job's epoch fails.
 bool must_refuse_late_members(const HostedCommunicator& job, const HostedCommunicator& child) {
   const std::optional<TerminationReason> reason = child.get_termination();
@@ -290,7 +294,8 @@ void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_i
     return;
   }
   if (query.is_reply) {
-    if (subgroup == nullptr || communicator_id == 0 || query.job_ranks.empty()) return;
+    if (subgroup == nullptr || communicator_id == 0) return;
+    if (query.job_ranks.empty()) return subgroup->abort_first_formation(now, make_recover_status());
     departed_ranks_.emplace(communicator_id, query.job_ranks.front());
     subgroup->abort_first_formation(
         now, {StatusCode::kRankFailed, FailureCause::kCommunicatorClosed,
@@ -301,7 +306,11 @@ void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_i
     return std::ranges::none_of(communicators_,
                                 [job_rank](const auto& entry) { return entry.second->is_open(job_rank); });
   });
-  if (departed_rank == query.job_ranks.end()) return;
+  if (departed_rank == query.job_ranks.end()) {
+    if (std::ranges::any_of(query.job_ranks, [this](int job_rank) { return get_job().is_member_waiting(job_rank); }))
+      context_.platform.send_message(make_message(communicator_id, sender, DepartureQuery{{}, true}));
+    return;
+  }
   // The local rank may have made the call, and have left because another rank's departure failed it.
   const auto cause = departed_ranks_.find(communicator_id);
   const int job_rank = cause == departed_ranks_.end() ? *departed_rank : cause->second;
@@ -357,11 +366,11 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
     if (decision && ends_formation(*decision, communicators_, communicator)) {
       communicator.abort_first_formation(now, {decision->code, decision->failure_cause, decision->message});
     } else if ((!epoch->is_frozen() || (decision && Status(decision->code, "").is_transient())) &&
-               job.get_formation().is_any_host_waiting()) {
+               job.get_formation().is_any_host_waiting() &&
+               !has_possible_parent_subgroup(communicators_, communicator)) {
       // This host missed the view change, or a closure preceded the failure. Its ranks may all be in split(), where no
-      // call times out.
-      communicator.abort_first_formation(
-          now, {StatusCode::kRankFailed, FailureCause::kRecoverCalled, "a rank of the job called recover()"});
+      // call times out. The split of a subgroup ends only if a departure query finds that a member is the waiting rank.
+      communicator.abort_first_formation(now, make_recover_status());
     }
   }
   const std::optional<TerminationReason> reason = job.get_termination();
@@ -399,7 +408,8 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
     if (is_recovery && silence_limit_ns == kNever) continue;
     // The job's decision names only the first rank that has left.
     if (const EpochDriver* const epoch = get_job().get_epoch();
-        !is_recovery && epoch != nullptr && epoch->get_decision()) {
+        !is_recovery && epoch != nullptr &&
+        (epoch->get_decision() || get_job().get_formation().is_any_host_waiting())) {
       for (auto& [peer, query] : make_departure_queries(*communicator, now / get_split_check_interval(settings))) {
         context_.platform.send_message(make_message(id, peer, std::move(query)));
       }

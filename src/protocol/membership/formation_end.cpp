@@ -85,7 +85,10 @@ void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   store_.add_ended_job(job);
   const JobOutcome outcome = get_outcome().value_or(
       JobOutcome{.message = describe_missed_end().value_or("restarted hosts have begun a new job")});
-  merge_termination(summary_.termination, TerminationReason{outcome.message, outcome.exit_status});
+  // The message of a complete job is its encoded result.
+  merge_termination(
+      summary_.termination,
+      TerminationReason{outcome.is_complete() ? "the job is complete" : outcome.message, outcome.exit_status});
 }
 
 // The job may end before their next query. A lost host that was only paused finds these messages when it continues.

@@ -213,8 +213,8 @@ struct JobEnd {
 };
 
 // While a subgroup forms after the job's epoch has failed: asks which of the receiver's `job_ranks` have no open
-// communicator left, and so will never create the subgroup. The reply has the first of those, and is omitted if there
-// is none.
+// communicator left, and so will never create the subgroup. The reply has the first of those. If there is none, it is
+// empty if one of the ranks waits for the job's next epoch, and is otherwise omitted.
 struct DepartureQuery {
   std::vector<int> job_ranks;
   bool is_reply = false;

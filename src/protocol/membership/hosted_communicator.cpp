@@ -333,6 +333,7 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   const bool was_idle_voter = std::exchange(is_idle_voter_, formation_.is_spare() && formation_.is_voter());
   if (formation_.is_spare()) {
     epoch_membership_.reset();
+    failed_epoch_count_ = 0;
     driver_->end_epoch();
     if (!is_job_communicator()) finish(now);
     if (formation_.is_voter() && !was_idle_voter) {
@@ -380,9 +381,10 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   try {
     formation_.warm_paths(now, driver_->begin_epoch(now, *formation_.get_membership(), std::move(job_ranks)));
   } catch (const Error& error) {
-    record_local_error(error);
+    if (!request_eviction(error)) record_local_error(error);
     return;
   }
+  failed_epoch_count_ = 0;
   epoch_membership_ = formation_.get_membership();
   for (auto& [job_rank, member] : members_) {
     if (member.state == MemberState::kWaiting) {
@@ -400,6 +402,22 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   was_cut_off_at_timeout_ = false;
   wait_start_time_ = kNever;
   if (!is_finished_) linger_start_time_ = kNever;
+}
+
+// The members keep waiting. A recovery evicts one host. If this one keeps its ranks, the error ends the job.
+bool HostedCommunicator::request_eviction(const Error& error) {
+  constexpr int kMaxFailedEpochCount = 2;
+  const Membership& membership = *formation_.get_membership();
+  const bool may_move =
+      !membership.idle_hosts.empty() || membership.settings.get_takeover_delay(condition_.relocation) != kNever;
+  if (!is_job_communicator() || error.status().code() != StatusCode::kResourceExhausted || !may_move ||
+      membership.hosts.size() == 1 || ++failed_epoch_count_ > kMaxFailedEpochCount) {
+    return false;
+  }
+  context_.platform.report_event(
+      membership.version.id + formation_.get_self().incarnation,
+      fmt::format("warning: host {} cannot run its ranks: {}", formation_.get_self().host_id, error.what()));
+  return true;
 }
 
 void HostedCommunicator::attach_assigned_members() {
@@ -429,8 +447,9 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   const bool is_rejected = problem && problem->is_rejection && !is_rendezvous_host_ && is_job_communicator() &&
                            !formation_.get_contact_time();
   if (const std::optional<TerminationReason>& reason = formation_.get_termination()) {
-    const std::optional<JobOutcome>& declared = formation_.get_declared_outcome();
-    const FailureCause cause = declared && declared->is_complete() ? FailureCause::kJobComplete : reason->failure_cause;
+    std::optional<JobOutcome> outcome = formation_.get_outcome();
+    if (!outcome) outcome = formation_.get_declared_outcome();
+    const FailureCause cause = outcome && outcome->is_complete() ? FailureCause::kJobComplete : reason->failure_cause;
     fail_waiting_members({StatusCode::kUnavailable, cause, reason->message});
   } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
     is_rejected_ = true;

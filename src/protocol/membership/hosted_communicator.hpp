@@ -77,6 +77,7 @@ class HostedCommunicator {
   [[nodiscard]] bool has_closed(int job_rank) const { return has_state(job_rank, MemberState::kClosed); }
   // The member has not called recover() since it got the current epoch.
   [[nodiscard]] bool is_attached(int job_rank) const { return has_state(job_rank, MemberState::kAttached); }
+  [[nodiscard]] bool is_member_waiting(int job_rank) const { return has_state(job_rank, MemberState::kWaiting); }
   // The member was lost, or closed the communicator, before its epoch failed.
   [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
     return has_member(job_rank) && members_.at(job_rank).has_left_running_epoch;
@@ -86,6 +87,8 @@ class HostedCommunicator {
   [[nodiscard]] bool has_late_members() const;
   [[nodiscard]] bool is_waiting() const { return wait_start_time_ != kNever; }
   [[nodiscard]] bool is_cut_off(Nanoseconds now) const;
+  // It could not create its latest epoch, so its ranks should move.
+  [[nodiscard]] bool lacks_resources() const { return failed_epoch_count_ > 0; }
   // The host has no ranks, but may get some.
   [[nodiscard]] bool is_awaiting_ranks() const;
   [[nodiscard]] std::optional<TerminationReason> get_termination() const;
@@ -134,6 +137,7 @@ class HostedCommunicator {
   void check_wait(Nanoseconds now);
   void fail_wait(Nanoseconds now, const std::string& message);
   void record_local_error(const Error& error);
+  bool request_eviction(const Error& error);
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
   [[nodiscard]] Nanoseconds get_wait_timeout() const;
@@ -156,6 +160,7 @@ class HostedCommunicator {
   bool is_finished_ = false;
   bool awaits_release_ = false;
   bool is_idle_voter_ = false;
+  int failed_epoch_count_ = 0;           // Of the consecutive epochs that it could not create.
   bool was_cut_off_at_timeout_ = false;  // When a wait last reached the recover timeout, since the latest epoch.
   std::optional<TerminationReason> termination_;
   std::optional<JobOutcome> local_result_;

@@ -14,6 +14,8 @@ constexpr Nanoseconds kAcknowledgementTimeoutNs = 5'000'000'000;
 constexpr Nanoseconds kDrainGraceNs = 10'000'000'000;
 // A drained host may be the only one that has the new membership. It stays at most this long to pass it on.
 constexpr Nanoseconds kDepartureTimeoutNs = 2'000'000'000;
+// What a host reports if it cannot create an epoch, so that it is quarantined at once.
+constexpr int kExhaustedHostCrashCount = 100;
 
 bool has_signal(const HostedCommunicator& job, LoopSignal signal) {
   return job.get_epoch() != nullptr && job.get_epoch()->has_loop_signal(signal);
@@ -111,6 +113,10 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   observe_communicator(0, job);
   condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
   condition_.has_timed_out = is_epoch_current_ && has_timed_out_;
+  if (job.lacks_resources()) {
+    condition_.crash_count = std::max(condition_.crash_count, kExhaustedHostCrashCount);
+    crash_time_ = now;
+  }
   if (job.get_formation().is_spare() || has_reached(add_duration(crash_time_, kCrashExpiryNs))) {
     condition_.crash_count = 0;
     crash_time_ = kNever;

@@ -1,5 +1,6 @@
-// See journal/bugs/calls/reconnect-fails-a-split.md.
-#include <gtest/gtest-spi.h>
+// Rank 0 connects again while other ranks split their subgroup.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include "collectives/rank_job.hpp"
 #include "harness/subprocess.hpp"
@@ -7,29 +8,54 @@
 namespace rankscan::test {
 namespace {
 
-TEST(KnownIssueReconnect, DoesNotFailTheSplitOfOtherRanks) {
-  const Records records = run_processes("-n 2 --timeout 30s", [] {
+class Reconnect : public testing::TestWithParam<int> {
+ protected:
+  static std::string make_options() { return fmt::format("-n 3 --virtual-nodes {} --timeout 30s", GetParam()); }
+};
+
+TEST_P(Reconnect, DoesNotFailTheSplitOfOtherRanks) {
+  const Records records = run_processes(make_options(), [] {
     {
       Communicator job = Communicator::connect();
-      Communicator group = *job.split(job.rank());
+      Communicator group = *job.split(job.rank() == 0 ? 0 : 1);
       job.barrier().throw_if_failed();
-      if (job.rank() == 1) {
-        Status status;
-        // Rank 0 connects again meanwhile.
-        static_cast<void>(wait_until(
-            [&] {
-              status = catch_error([&] { static_cast<void>(group.split(0)); });
-              return !status.ok();
-            },
-            std::chrono::seconds(20)));
-        print_record(describe_status(status));
+      if (job.rank() != 0) {
+        // This call fails once rank 0 has closed the job, which it does just before it connects again.
+        EXPECT_FALSE(job.barrier().ok());
+        print_record(describe_status(catch_error([&] {
+          for (int count = 0; count < 200; ++count) group.split(0)->barrier().throw_if_failed();
+        })));
       }
     }
     Communicator::connect().barrier().throw_if_failed();
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(1).at(0), describe_status({})), "a rank of the job called recover()");
+  for (const int rank : {1, 2}) EXPECT_EQ(records.at(rank).at(0), describe_status({}));
 }
+
+// The closure is the job's only decision, so the recovery of rank 0 starts no view change.
+TEST_P(Reconnect, AMemberThatRecoversTheJobFailsTheFormationOfItsSubgroup) {
+  const Records records = run_processes(make_options(), [] {
+    std::optional<Communicator> job = Communicator::connect();
+    std::optional<Communicator> group = job->split(0);
+    job->barrier().throw_if_failed();
+    if (job->rank() == 0) {
+      EXPECT_FALSE(job->barrier().ok());
+      job->recover().throw_if_failed();
+      return;
+    }
+    job.reset();
+    print_record(describe_status(catch_error([&] {
+      static_cast<void>(group->create_subgroup(std::array{0, 1, 2}, 7));
+    })));
+    group.reset();
+    job = Communicator::connect();
+  });
+  if (is_rank_process()) return;
+  for (const int rank : {1, 2}) EXPECT_THAT(records.at(rank).at(0), testing::HasSubstr("called recover()"));
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, Reconnect, testing::Values(1, 3));
 
 }  // namespace
 }  // namespace rankscan::test

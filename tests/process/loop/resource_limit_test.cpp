@@ -1,5 +1,4 @@
-// See journal/bugs/membership/resource-limit-at-a-takeover.md.
-#include <gtest/gtest-spi.h>
+// A host that reaches a limit of its own when it gets further ranks.
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -9,7 +8,7 @@ namespace rankscan::test {
 namespace {
 
 // Host 2 is quarantined for its crashes. Host 1 reaches its limit before the recovery that moves those ranks.
-TEST(KnownIssueResourceLimit, TheJobContinuesWithoutASurvivorThatCannotCreateSharedMemory) {
+TEST(ResourceLimit, TheJobContinuesWithoutASurvivorThatCannotCreateSharedMemory) {
   const auto run_rank = [] {
     print_record(describe_status(catch_error([] {
       Communicator job = Communicator::connect();
@@ -25,11 +24,10 @@ TEST(KnownIssueResourceLimit, TheJobContinuesWithoutASurvivorThatCannotCreateSha
     })));
   };
   const Records records = run_processes(
-      "-n 20 --virtual-nodes 5 --max-restarts 4 --takeover-after 5s --timeout 5s --evict-slow-hosts never", run_rank,
-      make_failing_job_wrapper());
+      "-n 20 --virtual-nodes 5 --max-restarts 4 --takeover-after 5s --timeout 5s --evict-slow-hosts never", run_rank);
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "cannot assemble all ranks");
-  EXPECT_THAT(records.at(4).at(0), testing::HasSubstr("ulimit -f"));
+  for (const auto& [rank, rank_records] : records) EXPECT_EQ(rank_records.back(), describe_status({})) << rank;
+  EXPECT_EQ(records.size(), 20);
 }
 
 }  // namespace
