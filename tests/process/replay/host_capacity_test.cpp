@@ -1,4 +1,6 @@
 // No host gets more ranks than its limits allow.
+#include <gtest/gtest-spi.h>
+
 #include "launcher/job_output.hpp"
 #include "replay/host_directories.hpp"
 #include "replay/job_size.hpp"
@@ -46,6 +48,17 @@ class HostCapacity : public HostDirectories {
     std::string trades = "symbol,side,quantity,price\n";
     for (int book = 0; book < book_count; ++book) trades += fmt::format("S{},buy,1,1\n", book);
     return trades;
+  }
+
+  // Host 3 replaces host 2, and has memory for no rank. Returns its result.
+  ProcessResult replace_host_with_less_memory() {
+    write_file({0, 1, 2, 3}, "trades.csv", make_books(4096));
+    const std::string words =
+        "replay -n 6 --cores 1 --trades trades.csv --output output --closing closing.csv --takeover-after 50s";
+    start_job_and_lose_host(words);
+    if (HasFatalFailure()) return {};
+    start_command(3, words + make_job_options(3, 2));
+    return wait_for_host(3);
   }
 
   void expect_takeover(const std::string& receivers, const std::string& words) {
@@ -98,15 +111,19 @@ TEST_F(HostCapacity, ATakeoverOfTwoHostsRespectsTheMemoryOfEachHost) {
 
 TEST_F(HostCapacity, AReplacementWithLessMemoryDoesNotFailTheJob) {
   if (!limit_memory(3, 16 << 20)) GTEST_SKIP() << "cannot mount in a user namespace";
-  write_file({0, 1, 2, 3}, "trades.csv", make_books(4096));
-  const std::string words =
-      "replay -n 6 --cores 1 --trades trades.csv --output output --closing closing.csv --takeover-after 50s";
-  ASSERT_NO_FATAL_FAILURE(start_job_and_lose_host(words));
-  start_command(3, words + make_job_options(3, 2));
-  const ProcessResult result = wait_for_host(3);
+  const ProcessResult result = replace_host_with_less_memory();
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("warning: 4096 books on 2 ranks"));
   EXPECT_EQ(wait_for_host(0).exit_status, 0);
+}
+
+using KnownIssueHostCapacity = HostCapacity;
+
+TEST_F(KnownIssueHostCapacity, AReplacementGetsNoMoreRanksThanItsMemoryAllows) {
+  if (!limit_memory(3, 16 << 20)) GTEST_SKIP() << "cannot mount in a user namespace";
+  ASSERT_EQ(replace_host_with_less_memory().exit_status, 0);
+  const ProcessResult result = wait_for_host(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result.standard_error, HasSubstr("host 2 to hosts 0-1")), "to hosts 0-1");
 }
 
 TEST_F(HostCapacity, ASpareThatCannotMapTheMemoryOfARankGetsNone) {
