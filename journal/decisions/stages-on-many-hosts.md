@@ -92,15 +92,11 @@ so no books were compared.** The borrowed time allowed no second run. Times are 
 **The pack at 4%.** No log of that run was kept, so its cause is not proven, and a reading of the code found no deadlock. The pack's first progress line was 4% in this run too, and 64% five
 seconds later. Most likely each attempt began with the burst that ended it.
 
-What remains:
-- **Healthy hosts are evicted in the pack**, as "busy" for 94 to 100% of the time. In a stage only a late agent counts as busy, and only the CPU time of the leader's process excuses it. The tunnel, which took half of
-  each core in the first run's pack, is another process. `KnownIssueSlowHost.ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers` shows that. No fix was tried. On 1,000 hosts, one machine was also evicted for its round trips.
-- **The coordinator limits the short stages and the export.** In the first run, host 0 had no idle time in most seconds of the survey, the parse and the export, and about half of its core was network time. Each task
-  costs it a request, and each host two or three more in each stage. On 1,000 hosts it twice left a request unanswered for 10 s. Relaying the requests through a tree was not tried.
-- The closing stage has two stages with a task for each host. In its last five seconds each host also sends 5 MB, for an unknown reason.
+Two causes were left. Healthy hosts were evicted in the pack, as "busy" for 94 to 100% of the time. And host 0 had no idle time in most seconds of the survey, the parse and the export,
+because each task cost it a request. On 1,000 hosts it twice left a request unanswered for 10 s.
 
 `LargeJobSuspicion.*` and `Scaling.ALeaderOfALargeJobConnectsToAllOtherHostsAndKeepsTheConnectionsInUse` test the first two changes.
 
 ## The third question for the cluster
 Host 0 was saturated by packets, which only a real tunnel makes expensive. With relays for the requests and rarer rounds, where does the time go on 250 machines? What do the
-keepalives, the probes for late messages and the plans of short calls cost? Does any healthy host still count as slow? Then: do 500 machines beat 64, and do 1,000 hosts finish?
+keepalives, the probes for late messages and the plans of short calls cost? Does any healthy host still count as slow? Then: do 500 machines beat 64, and do 1,000 hosts finish? [Relays and tolerances](relays-and-tolerances.md) has the answer.

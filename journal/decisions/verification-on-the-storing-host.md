@@ -33,12 +33,12 @@ or the digest differs, the fallback runs to name the step and the book, and the 
 | Case | What happens |
 |---|---|
 | A rank dies | Nothing is lost: the states are in a memory file of the launcher |
-| A host is lost | Its boundary is missing, so the previous host's segments are twice as long. The hosts that take over keep states from then on |
+| A host is lost | Its boundary is missing, so the previous host's segments are twice as long, and are shared as described below. The hosts that take over keep states from then on |
 | The longest segments exceed four times a host's share | The fallback |
 | A drain | The fallback, because a task that only the draining host can run would delay its release. Measured once: released after 1.1 s of a stage of 4.2 s |
 | A resume, on any hosts or ranks | `sample` recomputes the states where the partitions now run |
 | 65,536 books with the default steps | 3.1 MB for each of 12 steps |
-| More than 8 bytes of states for an event, such as 512 books in the night's 20,000 steps | The fallback: the events are smaller than the states |
+| More than 8 bytes of states for an event, such as 512 books in the night's 20,000 steps, on at most 64 hosts | The fallback: the events are smaller than the states |
 
 ## What each change gains
 
@@ -66,6 +66,12 @@ The whole night on 64 machines, four runs. On that cluster e79b130a took 69 and 
 | 2.4 | 1.9 | 0 | 1.4 / 1.8 / 2.4 | 38 | 48 |
 | 3.5, beside an export | 2.6 | 1 | 1.9 / 2.5 / 3.5 | 35 | 46 |
 | 2.3, beside an export | 2.1 | 0 | 1.5 / 1.9 / 2.3 | 42 | 43 |
+
+## After a lost host
+
+The previous host read all of the lost host's events remotely, which took 14.8 s on 64 machines. Now such a band is divided by steps into a part for each host, and one scatter gives each part's
+states to a rank of another host. That host is preferred for the task; the source can still run it. This needs at least 4 million remote events, and twice as many as the states have words.
+`BoundaryVerification.OtherHostsShareTheEventsOfALostHostIfThoseAreMany` counts the tasks of each host.
 
 ## Wrong guesses
 

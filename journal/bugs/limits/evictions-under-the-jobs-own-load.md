@@ -41,8 +41,15 @@ One run each; all have the same digest.
 `SlowHost.TheLoadOfAStageEvictsNobody` and `SlowHost.AStageEvictsAHostThatDeliversLittle` simulate whole jobs; `WorkMeter.*`
 checks the measures.
 
+## Late agents on 500 machines
+There the pack still evicted healthy hosts. The tunnel that carried their traffic is another process, so it delayed the agent without showing in the leader's CPU time. Now a pause costs only what the peers
+compute or could deliver in excess of the host. Among hundreds of hosts some host is always in a burst of stolen time, so beyond 64 hosts the slowness must also last 20 ms longer for each further host. A truly slow host is evicted
+that much later: by 9 s on 500 hosts.
+
+`SlowHost.ALateAgentEvictsNoHostThatComputesAndDeliversAsMuchAsItsPeers` and `SlowHost.ALargeJobEvictsAHostOnlyOnceItHasBeenSlowForLongerThanABurst` simulate both. No finished
+[night on 250 to 1,000 hosts](../../decisions/relays-and-tolerances.md) evicted a host. None had a host that was slowed on purpose.
+
 ## What remains
 The steps still judge round trips by the peers' idle time and the loop's measured rate, without the bytes of the output's copies.
-On 500 machines the pack still evicts healthy hosts whose agents wait behind a tunnel; see [stages on many hosts](../../decisions/stages-on-many-hosts.md).
 Other programs' load is still a fault: 300 emulated hosts on cores that other work filled (a load average of 185 on 32) had 7 recoveries, after silences of
 0.4 to 2 s.
