@@ -81,7 +81,7 @@ std::map<unsigned, FileCall> list_file_calls() {
 
 // Empty if the descriptor is invalid, or the process has ended.
 std::string read_absolute_path(const InterceptedCall& call, FileArgument argument) {
-  const std::string text =
+  std::string text =
       argument == FileArgument::kDescriptor ? "" : call.read_text_argument(argument == FileArgument::kPath ? 0 : 1);
   if (text.starts_with('/')) return text;
   const bool has_descriptor =
