@@ -94,7 +94,7 @@ MEMBERSHIP_MUTATIONS = [
              "entry.response.role != HostRole::kSpare", "false"),
     Mutation("idle-voters-move-running-ranks", "membership/formation_coordinator.cpp", "!has_epoch_ended_", "false"),
     Mutation("new-job-ignores-the-old", "bootstrap/earlier_jobs.cpp", "is_forced = false", "is_forced = true"),
-    Mutation("minority-ends-a-job", "bootstrap/earlier_jobs.cpp", "membership.is_quorum(is_included)", "true"),
+    Mutation("minority-ends-a-job", "bootstrap/earlier_jobs.cpp", "membership.is_quorum(is_blocking)", "true"),
     Mutation("later-launcher-inherits-the-outcome", "membership/formation_end.cpp", "has_taken_part ?", "true ?"),
     Mutation("declaration-is-ignored", "termination/outcome_selector.cpp", "if (summary.declared_outcome) return",
              "if (false) return"),
