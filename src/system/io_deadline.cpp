@@ -13,7 +13,6 @@
 #include <utility>
 #include <vector>
 
-#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/small_thread.hpp"
 
@@ -173,14 +172,14 @@ class IoMonitor {
   void update_timeout(const std::optional<std::string>& message, nanoseconds interval) {
     remaining_time_ -= interval;
     if (message.has_value() != timeout_.has_value()) {
-      if (message) print_diagnostic("warning: " + *message);
+      if (message) print_io_diagnostic("warning: " + *message);
       remaining_time_ = report_faults(message ? 1 : -1) ? kEvictionTime : kReportTime;
     }
     timeout_ = message ? std::optional(IoTimeout{*message, remaining_time_.count() <= 0}) : std::nullopt;
   }
 
   [[noreturn]] void end_process(const std::string& message) const {
-    print_diagnostic("error: " + message);
+    print_io_diagnostic("error: " + message);
     for (const IoTimeoutHandler* const handler : std::get<std::vector<IoTimeoutHandler*>>(entries_)) {
       handler->prepare_exit_();
     }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan {
@@ -14,6 +15,13 @@ namespace {
 constexpr int kWarningTimeDivisor = 6;
 
 }  // namespace
+
+void print_io_diagnostic(const std::string& message) try {
+  constexpr std::chrono::seconds kLogTimeout{2};
+  start_detached_task([message] { print_diagnostic(message); }).wait_for(kLogTimeout);
+} catch (const std::system_error&) {
+  print_diagnostic(message);  // No thread can be created.
+}
 
 void IoWatchdog::begin_operation(const char* verb, const std::string& path) {
   const std::scoped_lock lock(mutex_);
@@ -55,7 +63,7 @@ bool IoWatchdog::check_operation() {
     return false;
   }
   warning_ = message;
-  print_diagnostic(message);
+  print_io_diagnostic(message);
   return true;
 }
 

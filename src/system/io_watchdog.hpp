@@ -7,6 +7,10 @@
 
 namespace rankscan {
 
+// As print_diagnostic, but it returns soon if the log is on the blocked disk too. The line then follows later, or
+// never.
+void print_io_diagnostic(const std::string& message);
+
 class IoWatchdog {
  public:
   explicit IoWatchdog(std::chrono::nanoseconds timeout) : timeout_(timeout) {}

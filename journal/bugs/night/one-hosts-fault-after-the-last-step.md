@@ -39,3 +39,8 @@ The job still fails if no host can write the file, because the export's marker w
 
 **Cost.** A host's marker can exist without its closing file until its launcher has tried again. If that fails, the launcher removes the marker, unless the
 directory is shared: the deployment guide takes it for proof of a complete night. A blocked path delays the other hosts by `--io-timeout`, and its own host twice.
+
+## A log on the blocked disk
+
+The builder found this by a mistake: a test's pattern for the export directory also matched the log. With `2> night.log` on the disk that blocks, the monitor of file operations blocked in its own
+warning. All hosts then waited until that host's agent logged a line too, and fell silent: about 35 s in one run with `--io-timeout 6s`. The sweep keeps its logs on another disk. The monitor now prints on a detached thread, and waits up to 2 s for it. The test is `ExportHostFault.ABlockedDiskThatAlsoHasTheLog`.

@@ -104,6 +104,18 @@ TEST_F(ExportHostFault, ABlockedWrite) {
   EXPECT_THAT(logs_, testing::ContainsRegex("waited .* to write .*export/"));
 }
 
+// The log's name matches the fault only from the first blocked write on. The agent can still write, as if it had
+// nothing to log: if it blocked too, its silence would move the ranks.
+TEST_F(ExportHostFault, ABlockedDiskThatAlsoHasTheLog) {
+  set_fault({1}, {"block", "write", "/1/export", "replay-worker"});
+  wrappers_[1].insert(wrappers_[1].end(), {"sh", "-c", R"(exec "$@" 2>"$0")", get_path(1, "log")});
+  start_job(kHosts, kNight + " --io-timeout 3s");
+  ASSERT_TRUE(wait_for_fault());
+  rename(get_path(1, "log"), get_path(1, "export.log"));
+  for (const int host : {0, 2}) EXPECT_EQ(wait_for_host(host).exit_status, 0) << host;
+  expect_whole_export({0, 2});
+}
+
 // Only the ranks get the error.
 TEST_F(ExportHostFault, TheLauncherWritesAClosingFileThatTheRanksCouldNot) {
   set_fault({1}, {kNoSpace, "open", ".rankscan-", "replay-worker"});
