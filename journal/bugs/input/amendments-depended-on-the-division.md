@@ -38,7 +38,7 @@ If there is one, the stage `check reinstatements` reads the events again, and re
 (`ItIsInALaterFileThanASplitAfterItsTrade`). A cancellation and a reinstatement in one file need no range, because a replay of that file alone refuses the cancellation.
 
 A field in each book's summary would have saved the stage, but a merge loses the rows' edits, and every night would pay for it. One range for each book bounds the memory; it also refuses a split between two such reinstatements.
-The two closing files still differ in `last_event` and `last_trade` if no such event lies between, because one replay keeps the trade's time and index. Their amounts are equal.
+The two closing files still differ in their last times and hashes if no such event lies between, because one replay keeps the trade's time and index. Their amounts are equal (`KnownIssueChainOfOneDay.*`).
 
 ## The hashes of a merged chain
 A merge sorts a reversal that has its trade's time among the events of that trade's night, so it was the book's last event only in a chain. Sorting it later cannot work: one replay does not know where the nights divide.

@@ -20,6 +20,6 @@ Sending every omitted key to its partition would shuffle most of a filtered nigh
 and the second parse sends only the keys that pass. This costs two or three more stages, on the nights that already needed the second parse.
 
 ## What remains
-- The step count follows the mean length, so a few thousand long rows together in a large input still fill one cell. Following the longest block would give a billion short rows the steps of those few.
+- The step count follows the mean length, so a few thousand long rows together in a large input still fill one cell (`KnownIssueLongRows.*`). Following the longest block would give a billion short rows the steps of those few.
 - A binary trade file has segments of 4,096 events, and its format allows no fewer than 128. Converting the 1,200 rows took 3,072 MiB, and replaying that file with output 5,424 MiB.
 - With a surcharge the result depends on the steps, so their default stays.

@@ -71,6 +71,20 @@ class IngestJob : public testing::Test {
     }
   }
 
+  // Without dividends, and with corrections under the keys of their trades, the tasks of the blocks join the keys.
+  void write_direct_amendments() const {
+    for (int file = 0; file < kFileCount; ++file) {
+      std::string text = "id,ref,status,time,symbol,side,quantity,price\n";
+      for (int row = file * 100; row < (file + 1) * 100; ++row) {
+        const char* const status = file == 0 || row % 10 != 0 ? "" : row % 20 == 0 ? "Trade Cancel" : "Trade Correct";
+        const int trade = *status == '\0' ? row : row - 99;
+        text += fmt::format("T{},,{},2031-03-14 10:0{}:00,S{},buy,{},2.5\n", trade, status, file, trade % 5,
+                            1 + (row % 20 == 10 ? row : trade));
+      }
+      write_trades(file, text);
+    }
+  }
+
   [[nodiscard]] std::vector<std::string> make_command(int host, const std::string& words) const {
     std::vector<std::string> command = make_rankscan_command(words);
     command.insert(command.begin(), {"env", "-C", get_path(host)});
@@ -164,18 +178,28 @@ INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
-// Without dividends, and with corrections under the keys of their trades, the tasks of the blocks join the keys.
+class FilterStage : public IngestStage {};
+
+// The excluded symbol has all corrections. A lost key would refuse one of them.
+TEST_P(FilterStage, AHostThatIsLostWithItsDiskRefusesNoOmittedCorrection) {
+  const bool is_joined_by_block = GetParam() == "send amendments";
+  if (is_joined_by_block) write_direct_amendments();
+  std::ofstream(directory_.get_path() / "excluded") << (is_joined_by_block ? "S1" : "S0");
+  const std::string expected = run_reference();
+  ASSERT_THAT(expected, testing::MatchesRegex("[0-9]+ [0-9a-f]+ [0-9a-f]+"));
+  start_job(std::string(GetParam()));
+  kill_host(1);
+  std::filesystem::remove_all(get_path(1));
+  EXPECT_EQ(wait_for_result(), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stages, FilterStage,
+                         testing::Values("send amendments", "list amended keys", "find omitted trades",
+                                         "match omitted trades"),
+                         make_test_name);
+
 TEST_F(IngestJob, BlocksThatJoinTheirOwnKeysSurviveALostHost) {
-  for (int file = 0; file < kFileCount; ++file) {
-    std::string text = "id,ref,status,time,symbol,side,quantity,price\n";
-    for (int row = file * 100; row < (file + 1) * 100; ++row) {
-      const char* const status = file == 0 || row % 10 != 0 ? "" : row % 20 == 0 ? "Trade Cancel" : "Trade Correct";
-      const int trade = *status == '\0' ? row : row - 99;
-      text += fmt::format("T{},,{},2031-03-14 10:0{}:00,S{},buy,{},2.5\n", trade, status, file, trade % 5,
-                          1 + (row % 20 == 10 ? row : trade));
-    }
-    write_trades(file, text);
-  }
+  write_direct_amendments();
   const std::string expected = run_reference();
   ASSERT_THAT(expected, testing::StartsWith(std::to_string(kFileCount * 100 - (kFileCount - 1) * 15) + " "));
   start_job("summarize");

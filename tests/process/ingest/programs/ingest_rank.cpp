@@ -25,6 +25,7 @@ int main() {
   schema.declare_column("id", replay::Role::kKey);
   schema.declare_column("ref", replay::Role::kReference);
   schema.merges_by_time = std::filesystem::exists("../merge");
+  if (std::string symbol; std::ifstream("../excluded") >> symbol) schema.filters = {{"symbol", symbol, true}};
   options.input.limits = {
       .thread_count = 2, .chunk_bytes = 2000, .block_row_count = 300, .range_bytes = 65'000, .partition_bytes = 4000};
   options.choose_step_count = [](std::uint64_t, std::uint64_t) { return 11; };

@@ -1,5 +1,6 @@
 // Amendments whose effect would depend on a filter, or on the division of the rows into files or nights.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/replay/reconciliation/night_replay.hpp"
 
@@ -177,6 +178,16 @@ TEST(AmbiguousReversal, AnExcludedCopyOfItIsNoTrade) {
   schema.filters = {{"status", "pending", true}};
   const std::string reversal = "1,R,@13 12:00,,A,X,buy,100,5,";
   EXPECT_THAT(convert_events({make_file({reversal + "pending", reversal + "final"}, ",status")}, schema), SizeIs(1));
+}
+
+// See journal/bugs/input/amendments-depended-on-the-division.md.
+TEST(KnownIssueChainOfOneDay, AReinstatementGivesTheHashesOfOneReplay) {
+  const Schema schema = make_reinstating_schema();
+  const std::vector texts{make_file({kTrade, kCancelledTrade[2]}), make_file({"1,N,@13 13:00,,A,X,buy,100,6"})};
+  const std::string chained_closing = replay_night(replay_night("", {texts[0]}, schema), {texts[1]}, schema);
+  const std::string closing = replay_night("", texts, schema);
+  EXPECT_TRUE(parse_closing_text(chained_closing).at(0).state == parse_closing_text(closing).at(0).state);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chained_closing, closing), "chained_closing");
 }
 
 TEST(MergedChain, AReversalAtItsTradesTimeGivesTheHashesOfOneReplay) {
