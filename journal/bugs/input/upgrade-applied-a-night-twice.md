@@ -7,7 +7,7 @@ A model tester closed Monday with release 0.4.0, and replayed the same file with
 **Fix.** For a book that 0.4.0 has closed, the search of the events also tries the local time. The checks that compare only two summaries cannot do so, so the search also runs for such a book if it has no dates or has reversals.
 The opposite case, events that 0.4.0 has converted against a new closing file, tries the offset of the book's last time.
 
-**Test.** `SuccessiveNights.TheLastEventOfAnEarlierReleaseIsNotRepeatedUnderAZonedColumnName`.
+**Test.** `SuccessiveNights.TheLastEventOfAnEarlierReleaseIsNotRepeatedUnderAZonedColumnName` and `EventsThatAnEarlierReleaseHasConvertedWithoutTheirOffsetAreNotRepeated`.
 
 **Cost.** A feed with an offset has its events read once more, while a book with a reversal or without dates has had no trade since the upgrade.
 

@@ -322,7 +322,7 @@ TEST(SuccessiveNights, AReversalDoesNotCrossASettlementOfAnEarlierRelease) {
 
 // Without the attachment that release 0.4.0 lacks.
 std::string replay_legacy_conversion(const std::string& opening, const std::vector<std::string>& rows,
-                                     bool converts_again = false) {
+                                     bool converts_again = false, const Schema& schema = kSchema) {
   const InputDirectory directory;
   const std::string path = directory.get_path("events");
   write_trade_file(
@@ -338,7 +338,7 @@ std::string replay_legacy_conversion(const std::string& opening, const std::vect
       },
       path);
   return replay_stored_night(
-      opening, converts_again ? directory.write_file("again", store_input({{path}, kSchema})) : path, kSchema);
+      opening, converts_again ? directory.write_file("again", store_input({{path}, kSchema})) : path, schema);
 }
 
 TEST(SuccessiveNights, AReversalDoesNotCrossASettlementThatAnEarlierReleaseHasConverted) {
@@ -364,6 +364,13 @@ TEST(SuccessiveNights, AReversalThatAnEarlierReleaseHasConvertedIsNotRepeated) {
     expect_refused_rows(replay_legacy_conversion(opening, {"3,N,@14 10:00,,A,buy,100,50", reversal}, converts_again),
                         {reversal}, "already ends with");
   }
+}
+
+TEST(SuccessiveNights, EventsThatAnEarlierReleaseHasConvertedWithoutTheirOffsetAreNotRepeated) {
+  const std::string opening = replay_rows("", {"1,N,@13 12:00+09:00,,A,buy,10,5"});
+  EXPECT_THAT([&] { replay_legacy_conversion(opening, {"1,N,@13 12:00,,A,buy,10,5"}, false, kFileOrder); },
+              is_refused_with("already has this event"));
+  EXPECT_NO_THROW(replay_legacy_conversion(opening, {"2,N,@13 12:00,,A,buy,7,5"}, false, kFileOrder));
 }
 
 TEST(SuccessiveNights, AFurtherConversionKeepsTheTimesOfABookWithAReversal) {
