@@ -1,5 +1,7 @@
 #include "attachment_pool.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -12,11 +14,22 @@ namespace {
 constexpr std::size_t kMaxAttachmentCount = 64;
 constexpr std::ptrdiff_t kMaxUnusedAttachmentCount = 8;
 
+// The attachments of simultaneous first calls cannot wait for one another, because the ranks may start those calls in
+// different orders. Each has up to two descriptors, and together they leave half of the soft limit to the program.
+void reserve_descriptors(std::size_t attachment_count) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= 4 * attachment_count) return;
+  limit.rlim_cur = std::min<rlim_t>(4 * attachment_count, limit.rlim_max);
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 }  // namespace
 
 Attachment& AttachmentPool::create_attachment(const std::vector<int>& world_ranks, std::int64_t tag) {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<const Communicator> job = job_;
+  // Each creation in progress holds the job.
+  reserve_descriptors(attachments_.size() + job.use_count());
   lock.unlock();
   if (job == nullptr) throw Error(StatusCode::kUnavailable, "MPI is finalized");
   Communicator communicator = job->create_subgroup(world_ranks, tag);

@@ -30,7 +30,7 @@ void pause_processor() {
 RankEpoch::RankEpoch(Attachment attachment, Session& session, std::uint64_t communicator_id,
                      const ConnectOptions& options, Statistics& statistics, protocol::Observer* observer)
     : attachment_(std::move(attachment)),
-      mapping_(attachment_.memory),
+      mapping_(std::exchange(attachment_.memory, {})),
       region_(protocol::SharedRegion::attach(mapping_.get_address())),
       link_(attachment_.socket.get(), region_.get_settings(), static_cast<std::uint32_t>(attachment_.rank)),
       session_(session),

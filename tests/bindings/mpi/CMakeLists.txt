@@ -124,6 +124,11 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.communicators COMMAND ${launcher} ${preload} ${communicators_test})
   add_binding_test(${prefix}.communicators_two_hosts
                    COMMAND ${launcher} ${use_two_hosts} ${preload} ${communicators_test})
+  if(implementation STREQUAL openmpi)
+    add_binding_test(${prefix}.communicators_beyond_the_descriptor_limit
+                     COMMAND ${launcher} ${use_two_hosts} sh -c [[ulimit -Sn 64 && exec "$@"]] sh ${preload}
+                     ${communicators_test})
+  endif()
   add_binding_test(${prefix}.late_rank COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${late_rank_test})
   add_binding_test(${prefix}.routes_auto COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto ${route_test} auto)
   add_binding_test(${prefix}.nonblocking COMMAND ${launcher} ${execute_all} ${nonblocking_test})
