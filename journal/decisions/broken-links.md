@@ -72,6 +72,6 @@ The manual stated these until it was shortened.
 
 The probes have these limits:
 
-- A link that answers over a quarter of its probes counts as working. A host whose links are all slow is a slow host.
+- A link that delivers over 45% of its probes, and answers over a quarter, counts as working. A host whose links are all slow is a slow host.
 - They use one data port of each host. With `--flat`, or after a takeover, a host can have several.
 - They run when the job's communicator recovers. A program that recovers only a communicator from `split` gets none.

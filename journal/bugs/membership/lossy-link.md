@@ -12,7 +12,9 @@ or after 300. An agent answers every probe; it had merged those of one tick, so 
 all links would lengthen every recovery.
 
 **Cost.** The verdict on a lossy link takes 6 s. A link with 90% loss passes if its first probe gets through, and is then found after the next timeout.
-A link that answers over a quarter of its probes still counts as working.
 
-**Test.** `LinkProber.ALinkThatPassesOneProbeInTenIsBroken`. `KnownIssueLinkProber.ALinkThatPassesOneProbeInThreeIsBroken` is expected to fail. A threshold that
-it would pass is too close to the 49% of a link with 30% loss each way, which must count as working.
+**A link that passed one probe in three** still counted as working. No threshold on replies helps, because a link with 30% loss each way answers only 49%, and must work.
+But the two differ in one direction, with 33% against 70%. So a reply now states how many probes have arrived, and a link also needs three more than 45% of them.
+The other end judges the opposite direction. After one lost probe, a healthy link needs about 8 probes instead of 4.
+
+**Tests.** `LinkProber.ALinkThatPassesOneProbeInTenIsBroken`, `ALinkThatPassesOneProbeInThreeIsBroken` and `ThirtyPercentLossBreaksNoLink`.

@@ -22,6 +22,7 @@ std::vector<std::byte> encode_link_probe(const LinkProbe& probe) {
   writer.write(probe.sender);
   writer.write(probe.receiver);
   writer.write(probe.is_reply);
+  writer.write(probe.received_count);
   std::vector<std::byte> bytes = writer.take_bytes();
   if (!probe.is_reply) bytes.resize(kBaseDatagramBytes);
   return bytes;
@@ -32,14 +33,17 @@ std::optional<LinkProbe> decode_link_probe(Bytes datagram) {
   std::uint8_t kind = 0;
   LinkProbe probe;
   const bool is_valid = reader.read(kind) && kind == kLinkProbeKind && reader.read(probe.sender) &&
-                        reader.read(probe.receiver) && reader.read(probe.is_reply);
+                        reader.read(probe.receiver) && reader.read(probe.is_reply) && reader.read(probe.received_count);
   return is_valid ? std::optional(probe) : std::nullopt;
 }
 
-// The margin keeps a lossy link from passing by chance in its first probes.
+// The margins keep a lossy link from passing by chance in its first probes.
 bool LinkProber::Target::is_reachable() const {
   constexpr int kReplyMargin = 2;
-  return reply_count >= probe_count || 4 * (reply_count - kReplyMargin) >= probe_count;
+  constexpr int kDeliveryMargin = 3;
+  constexpr int kMinDeliveryPercent = 45;
+  return reply_count >= probe_count || (4 * (reply_count - kReplyMargin) >= probe_count &&
+                                        100 * (delivered_count - kDeliveryMargin) >= kMinDeliveryPercent * probe_count);
 }
 
 LinkProber::LinkProber(int own_host, int host_count, const std::set<int>& peers, Nanoseconds interval_ns)
@@ -61,12 +65,13 @@ void LinkProber::on_probe(const LinkProbe& probe) {
   if (probe.is_reply) {
     const auto target = targets_.find(probe.sender);
     if (target == targets_.end()) return;
-    ++target->second.reply_count;
-    if (!target->second.is_reachable()) return;
+    Target& link = target->second;
+    link.delivered_count = std::max({link.delivered_count, probe.received_count, ++link.reply_count});
+    if (!link.is_reachable()) return;
     targets_.erase(target);
     reachable_hosts_.insert(probe.sender);
   } else {
-    received_hosts_.insert(probe.sender);
+    ++received_counts_[probe.sender];
     reply_hosts_.push_back(probe.sender);
     add_target(probe.sender);  // The results of both ends give the direction of a fault.
   }
@@ -75,7 +80,8 @@ void LinkProber::on_probe(const LinkProbe& probe) {
 // Probes are counted instead of time, so a pause of this agent breaks no link.
 std::vector<LinkProbe> LinkProber::on_tick(Nanoseconds now) {
   std::vector<LinkProbe> probes;
-  for (const int host : std::exchange(reply_hosts_, {})) probes.push_back({own_host_, host, true});
+  for (const int host : std::exchange(reply_hosts_, {}))
+    probes.push_back({own_host_, host, true, received_counts_.at(host)});
   if (now < send_time_) return probes;
   send_time_ = now + interval_ns_;
   bool has_suspected_link = false;
@@ -92,7 +98,7 @@ std::optional<std::vector<LinkProber::Failure>> LinkProber::list_failures() cons
   std::vector<Failure> failures;
   for (const auto& [host, target] : targets_) {
     if (target.probe_count <= target.get_probe_limit()) return std::nullopt;
-    failures.push_back({host, received_hosts_.contains(host)});
+    failures.push_back({host, received_counts_.contains(host)});
   }
   return failures;
 }

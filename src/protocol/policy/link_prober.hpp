@@ -17,13 +17,15 @@ namespace rankscan::protocol {
 
 // A link is broken after this many unanswered probes. With 30% loss in each direction, that has a probability of 2e-15.
 inline constexpr int kLinkProbeCount = 50;
-// It is also broken if its replies have not reached a quarter of its probes after this many, which is as improbable.
+// After this many, it is also broken unless 45% of them have arrived and a quarter have been answered. With that loss,
+// this has a probability below 1e-14.
 inline constexpr int kLossyLinkProbeCount = 300;
 
 struct LinkProbe {
   int sender = 0;
   int receiver = 0;
   bool is_reply = false;
+  int received_count = 0;  // In a reply: the probes that its sender has received on this link.
 };
 
 // A probe has the size of the datagrams that every path must carry, so a path that passes only short ones is broken.
@@ -53,6 +55,7 @@ class LinkProber {
   struct Target {
     int probe_count = 0;
     int reply_count = 0;
+    int delivered_count = 0;
 
     [[nodiscard]] int get_probe_limit() const { return reply_count == 0 ? kLinkProbeCount : kLossyLinkProbeCount; }
     [[nodiscard]] bool is_reachable() const;
@@ -67,8 +70,8 @@ class LinkProber {
   Nanoseconds send_time_ = 0;
   std::map<int, Target> targets_;  // By host, until it is reachable.
   std::set<int> reachable_hosts_;
-  std::set<int> received_hosts_;
-  std::vector<int> reply_hosts_;  // The sender of each probe that has arrived since the last tick.
+  std::map<int, int> received_counts_;  // Of probes, by sender.
+  std::vector<int> reply_hosts_;        // The sender of each probe that has arrived since the last tick.
   bool has_sampled_ = false;
 };
 

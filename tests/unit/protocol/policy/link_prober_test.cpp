@@ -1,7 +1,6 @@
 #include "protocol/policy/link_prober.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -73,14 +72,12 @@ TEST(LinkProber, ALinkThatPassesOneProbeInTenIsBroken) {
   EXPECT_THAT(links, ElementsAre(BrokenLink{3, 4, true}));
 }
 
-// See journal/bugs/membership/lossy-link.md.
-TEST(KnownIssueLinkProber, ALinkThatPassesOneProbeInThreeIsBroken) {
+TEST(LinkProber, ALinkThatPassesOneProbeInThreeIsBroken) {
   int probe_count = 0;
   const std::vector<BrokenLink> links = ProbingRing(8).find_links([&](const LinkProbe& probe) {
     return probe.sender == 3 && probe.receiver == 4 && !probe.is_reply && ++probe_count % 3 != 0;
   });
-  ASSERT_GE(probe_count, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(links.empty()), "links.empty()");
+  EXPECT_THAT(links, ElementsAre(BrokenLink{3, 4, true}));
 }
 
 TEST(LinkProber, AnswersEachOfTheProbesThatArrivedDuringAPause) {
