@@ -366,7 +366,7 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
     if (decision && ends_formation(*decision, communicators_, communicator)) {
       communicator.abort_first_formation(now, {decision->code, decision->failure_cause, decision->message});
     } else if ((!epoch->is_frozen() || (decision && Status(decision->code, "").is_transient())) &&
-               job.get_formation().is_any_host_waiting() &&
+               job.get_formation().is_any_host_waiting() && communicator.get_epoch() == nullptr &&
                !has_possible_parent_subgroup(communicators_, communicator)) {
       // This host missed the view change, or a closure preceded the failure. Its ranks may all be in split(), where no
       // call times out. The split of a subgroup ends only if a departure query finds that a member is the waiting rank.
