@@ -18,6 +18,7 @@ That rank waited for the attachment's limit, 1 minute by default, and the others
 
 **Test.** `FailedSubgroup.RemainsUntilALateMemberIsRefused`.
 
-**Limit.** If all members of a host are later than the linger time, which is twice the timeout and between 5 and 60 s, they wait for the recover timeout instead of getting the cause.
-The MPI library's ranks leave an all-reduce just before they ask. An independent model tester reproduced it with two members that were 7 s late.
-It stays open, since the remedies are the two rejected above. `KnownIssueFailedSubgroup.RefusesAHostAfterTheLingerTime` shows it.
+**A whole late host.** If all members of a host were later than the linger time, which is twice the timeout and between 5 and 60 s, they still waited for the recover timeout.
+A model tester reproduced it with two members that were 7 s late. A subgroup that has failed before its first epoch now waits for its release for as long as
+`split` waits for a member, and at most 10 minutes, unless the job's epoch ends. That bounds the second rejected option: a missed release keeps the sockets and the tag
+for that time. `FailedSubgroup.RefusesAHostAfterTheLingerTime` shows it.

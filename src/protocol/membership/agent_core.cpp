@@ -69,8 +69,8 @@ Status make_recover_status() {
 bool must_refuse_late_members(const HostedCommunicator& job, const HostedCommunicator& child) {
   const std::optional<TerminationReason> reason = child.get_termination();
   const EpochDriver* const job_epoch = job.get_epoch();
-  return reason && reason->exit_status != 0 && child.has_late_members() && !job.get_termination() &&
-         job_epoch != nullptr && !job_epoch->is_frozen();
+  return reason && reason->exit_status != 0 && !job.get_termination() && job_epoch != nullptr &&
+         !job_epoch->is_frozen();
 }
 
 // Successive values of `check_index` cover all hosts of `child`, including this one.
@@ -375,8 +375,10 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   }
   const std::optional<TerminationReason> reason = job.get_termination();
   if (reason && reason->exit_status != 0) communicator.record_termination(*reason);
+  const bool must_refuse = must_refuse_late_members(job, communicator);
+  communicator.set_awaits_late_hosts(must_refuse && !communicator.get_formation().has_had_epoch());
   if (communicator.get_termination() && !communicator.has_open_members() &&
-      !must_refuse_late_members(job, communicator)) {
+      !(must_refuse && communicator.has_late_members())) {
     communicator.finish(now);
   }
 }

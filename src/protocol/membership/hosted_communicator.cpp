@@ -533,7 +533,10 @@ Nanoseconds HostedCommunicator::get_linger_time() const {
 Nanoseconds HostedCommunicator::get_linger_deadline() const {
   if (!is_finished_ || formation_.has_job_ended() || awaits_release_) return kNever;
   if (is_rejected_) return linger_start_time_;
-  return local_result_ ? kNever : add_duration(linger_start_time_, get_linger_time());
+  // A missed release must not keep the sockets forever in a job without a recover timeout.
+  constexpr Nanoseconds kMaxLateHostWaitNs = 600'000'000'000;
+  const Nanoseconds late_wait_ns = awaits_late_hosts_ ? std::min(context_.get_split_timeout(), kMaxLateHostWaitNs) : 0;
+  return local_result_ ? kNever : add_duration(linger_start_time_, std::max(get_linger_time(), late_wait_ns));
 }
 
 bool HostedCommunicator::is_disposable(Nanoseconds now) const {

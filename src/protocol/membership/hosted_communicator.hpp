@@ -66,6 +66,8 @@ class HostedCommunicator {
   void declare_outcome(const JobOutcome& outcome);
   // The host has waited for the results of silent hosts until the recover timeout.
   void fail_final_wait(Nanoseconds now);
+  // A finished subgroup then waits for its release for as long as a member may be late, and not only the linger time.
+  void set_awaits_late_hosts(bool awaits_late_hosts) { awaits_late_hosts_ = awaits_late_hosts; }
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
@@ -159,6 +161,7 @@ class HostedCommunicator {
   bool is_takeover_prepared_ = false;  // For the current epoch.
   bool is_finished_ = false;
   bool awaits_release_ = false;
+  bool awaits_late_hosts_ = false;
   bool is_idle_voter_ = false;
   int failed_epoch_count_ = 0;           // Of the consecutive epochs that it could not create.
   bool was_cut_off_at_timeout_ = false;  // When a wait last reached the recover timeout, since the latest epoch.

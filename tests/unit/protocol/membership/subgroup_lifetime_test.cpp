@@ -1,5 +1,4 @@
 // When a subgroup's wait fails the job's epoch, and when an agent disposes of a closed subgroup.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "recording_host.hpp"
@@ -124,8 +123,6 @@ class FailedSubgroup : public testing::Test {
   std::uint64_t request_count = 0;
 };
 
-using KnownIssueFailedSubgroup = FailedSubgroup;
-
 TEST_F(FailedSubgroup, RemainsUntilALateMemberIsRefused) {
   for (const int rank : {1, 0}) attach_rank(rank, kSubgroupId);
   ASSERT_EQ(hosts[1].refusals.size(), 1U);
@@ -144,13 +141,17 @@ TEST_F(FailedSubgroup, RefusesAHostWithinTheLingerTime) {
   EXPECT_EQ(hosts[1].refusals.size(), 2U);
 }
 
-// See journal/bugs/calls/late-member-missed-a-refusal.md.
-TEST_F(KnownIssueFailedSubgroup, RefusesAHostAfterTheLingerTime) {
+TEST_F(FailedSubgroup, RefusesAHostAfterTheLingerTime) {
   attach_rank(0, kSubgroupId);
   ASSERT_EQ(hosts[0].refusals.size(), 1U);
   run_hosts(hosts, now, 10);
   for (const int rank : {1, 2}) attach_rank(rank, kSubgroupId);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hosts[1].refusals.empty()), "refusals.empty()");
+  EXPECT_EQ(hosts[1].refusals.size(), 2U);
+
+  run_hosts(hosts, now, 10);
+  hosts[0].can_make_offer = true;
+  for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, kSubgroupId);
+  EXPECT_EQ(hosts[1].epoch_ids.size(), 2U);
 }
 
 }  // namespace
