@@ -1,4 +1,4 @@
-# The unused bytes of a union refuse a resume (open)
+# The unused bytes of a union refuse a resume (a limit)
 
 **Found by** an independent model tester of the client interfaces.
 
@@ -17,4 +17,4 @@
 | Compare with the element's `operator==` | Elements need none, and a manifest has only the checksum |
 | Clear an empty `std::optional` | C++20 cannot find one among a struct's members. For an element that is itself one, the stored checksum of a run would change |
 
-**Test.** `KnownIssueUnionElement.AResumeIgnoresUnusedBytesOfTheInitialCarry` shows the first form.
+**Test.** `UnionElement.AResumeComparesAllBytesOfAUnionInTheInitialCarry` checks the limit, which the reference of the output directory states.

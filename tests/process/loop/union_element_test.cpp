@@ -1,6 +1,6 @@
 // A loop on the job's communicator whose element has unused bytes in a union. See
 // journal/bugs/loop/union-in-the-initial-carry.md.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "loop/deposit_loop.hpp"
 
@@ -16,9 +16,10 @@ struct OptionalPrice {
   std::uint64_t has_price = 0;
 };
 
-using KnownIssueUnionElement = DepositLoopTest;
+using UnionElement = DepositLoopTest;
 
-TEST_F(KnownIssueUnionElement, AResumeIgnoresUnusedBytesOfTheInitialCarry) {
+// In another program, these bytes are another opening balance.
+TEST_F(UnionElement, AResumeComparesAllBytesOfAUnionInTheInitialCarry) {
   const auto run_job = [&](int timeout_seconds, std::uint64_t unused) {
     return run_on_ranks("-n 1 --timeout " + std::to_string(timeout_seconds) + "s", [&](Communicator& job) {
       const auto select_last = [](const OptionalPrice& lower, const OptionalPrice& upper) noexcept {
@@ -39,9 +40,11 @@ TEST_F(KnownIssueUnionElement, AResumeIgnoresUnusedBytesOfTheInitialCarry) {
   };
   const Records first = run_job(30, 1);
   const Records resumed = run_job(31, 2);
+  const Records repeated = run_job(32, 1);
   if (is_rank_process()) return;
   ASSERT_EQ(first.at(0).at(0), describe_status({}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resumed.at(0).at(0), describe_status({})), "initial carry's checksum");
+  EXPECT_THAT(resumed.at(0).at(0), testing::HasSubstr("initial carry's checksum"));
+  EXPECT_EQ(repeated.at(0).at(0), describe_status({}));
 }
 
 }  // namespace
