@@ -176,7 +176,7 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   const Formation& formation = job.get_formation();
   const JobDirective& directive = formation.get_directive();
   // The coordinator may be lost before the directive has reached all hosts.
-  condition_.is_stop_requested |= directive.action == JobAction::kStop;
+  condition_.is_stop_requested |= directive.announces_stop();
   condition_.has_stop_preceded_failure |= condition_.is_stop_requested && !is_failure(job.get_termination());
   // The directive may name this host for the drain of the agent that it replaces.
   if (condition_.is_draining && std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))

@@ -124,17 +124,20 @@ struct JobDirective {
   std::vector<int> evicted_host_ids;   // Ascending. With kDrain: the faulty hosts, for whose ranks nobody waits long.
   bool is_recovery_abandoned = false;  // With kStop: no further epoch will form, so no checkpoint can be saved.
   bool is_release_pending = false;     // The draining hosts keep their ranks until those have released them.
-  bool needs_draining_hosts = false;   // With kStop: they have the last copy of some output.
+  bool needs_draining_hosts = false;   // If it announces a stop: they have the last copy of some output.
   bool may_need_idle_hosts = false;    // An idle host is draining, and may have input that no other host has.
   bool is_move_required = false;  // With is_release_pending: the ranks wait for an idle host, which gets ranks first.
+  // A drain must stop the job after a recovery. Each host then requests the stop, so that it outlasts this membership.
+  bool is_stop_pending = false;
 
+  [[nodiscard]] bool announces_stop() const { return action == JobAction::kStop || is_stop_pending; }
   bool operator==(const JobDirective&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(
-        std::tie(self.action),
-        std::tuple(pack_flags(self.should_probe_links, self.is_recovery_abandoned, self.is_release_pending,
-                              self.needs_draining_hosts, self.may_need_idle_hosts, self.is_move_required),
-                   Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
+    return std::tuple_cat(std::tie(self.action),
+                          std::tuple(pack_flags(self.should_probe_links, self.is_recovery_abandoned,
+                                                self.is_release_pending, self.needs_draining_hosts,
+                                                self.may_need_idle_hosts, self.is_move_required, self.is_stop_pending),
+                                     Packed(self.draining_host_ids), Packed(self.evicted_host_ids)));
   }
 };
 

@@ -28,6 +28,8 @@ bool is_any_host_waiting(const PollResult& poll_result) {
                              [](const HostResponse* response) { return response->state.is_waiting; });
 }
 
+bool requests_stop(const HostResponse* response) { return response->state.condition.is_stop_requested; }
+
 bool is_epoch_running(const PollResult& poll_result) {
   return std::ranges::all_of(poll_result.hosts,
                              [](const HostResponse* response) { return response->state.condition.is_epoch_running; });
@@ -193,7 +195,6 @@ void PlacementPolicy::observe_hosts(const PollResult& poll_result) {
   first_request_time_ = draining_ids.empty() ? kNever : std::min(first_request_time_, now_);
   draining_ids_ = std::move(draining_ids);
 
-  const auto requests_stop = [](const HostResponse* response) { return response->state.condition.is_stop_requested; };
   if (std::ranges::any_of(poll_result.hosts, requests_stop) || std::ranges::any_of(poll_result.spares, requests_stop)) {
     stop_time_ = std::min(stop_time_, now_);
   }
@@ -239,11 +240,15 @@ bool PlacementPolicy::decide_drain(const PollResult& poll_result, PolicyDecision
       return true;
     }
     stop_time_ = now_;
+    is_stop_for_drain_ = true;
     needs_draining_hosts_ = !is_stop_certain && !is_output_kept;
     return false;
   }
   const ReleaseVerdict verdict = evaluate_release(*placement, poll_result, !new_incarnations_.empty());
-  if (verdict == ReleaseVerdict::kTooFewHosts) stop_time_ = now_;
+  if (verdict == ReleaseVerdict::kTooFewHosts) {
+    stop_time_ = now_;
+    is_stop_for_drain_ = true;
+  }
   if (verdict == ReleaseVerdict::kPending) {
     decision.directive.is_release_pending = true;
     if (is_epoch_running(poll_result)) decision.directive.action = JobAction::kDrain;
@@ -325,6 +330,8 @@ bool PlacementPolicy::decide_stop(const PollResult& poll_result, PolicyDecision&
     decision.directive.is_recovery_abandoned = !is_running;
     return true;
   }
+  decision.directive.is_stop_pending = is_stop_for_drain_;
+  if (is_stop_for_drain_ && !std::ranges::all_of(poll_result.hosts, requests_stop)) return true;
   const Nanoseconds takeover_after_ns = membership_.settings.get_takeover_delay(poll_result.get_relocation());
   decision.placement =
       build_takeover(poll_result, takeover_after_ns == kNever ? kNever : std::min(takeover_after_ns, kSpareDelayNs));

@@ -54,6 +54,7 @@ class PlacementPolicy {
   std::set<int> draining_ids_;
   std::optional<MoveRequest> directed_request_;  // The latest optional rebalancing for which a drain was directed.
   bool lacks_room_ = false;
+  bool is_stop_for_drain_ = false;
   bool needs_draining_hosts_ = false;        // See JobDirective.
   Nanoseconds first_request_time_ = kNever;  // Of the current drain requests.
   Nanoseconds last_request_time_ = kNever;

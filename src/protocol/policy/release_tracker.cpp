@@ -85,7 +85,7 @@ void ReleaseTracker::update_condition(const HostedCommunicator& job, bool is_epo
   if (!condition.is_draining) return;
 
   const bool is_named = std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id);
-  is_refused_ |= is_named && directive.action == JobAction::kStop && directive.needs_draining_hosts;
+  is_refused_ |= is_named && directive.announces_stop() && directive.needs_draining_hosts;
   if (formation.is_spare()) {
     has_idle_wait_expired_ |= is_named && directive.may_need_idle_hosts && has_timed_out;
     // The counts of the hosts with ranks need not cover an unshared set.

@@ -183,6 +183,21 @@ TEST_F(Policy, StopsInsteadOfFallingBelowAMajorityOfTheNodes) {
   EXPECT_EQ(drain_hosts({1, 2, 3}).directive.action, JobAction::kStop);
 }
 
+// The next membership would wait for further drains again, while the repeated request ends its epoch.
+TEST_F(Policy, AStopForADrainReachesAllHostsBeforeTheNextEpoch) {
+  leave_epoch();
+  PolicyDecision decision = drain_hosts({1, 2, 3});
+  for (auto& [host_id, response] : responses) {
+    EXPECT_TRUE(decision.directive.is_stop_pending && !decision.epoch_state && !decision.placement) << host_id;
+    response.state.condition.is_stop_requested = true;
+    decision = decide_after(kMillisecondNs);
+  }
+  ASSERT_TRUE(decision.epoch_state);
+  policy.emplace(options, membership, now);
+  for (auto& [host_id, response] : responses) response.state.condition.is_epoch_running = true;
+  EXPECT_EQ(decide_after(0).directive.action, JobAction::kStop);
+}
+
 TEST_F(Policy, CountsTheMajorityFromTheInitialNodesAfterEarlierDrains) {
   leave_epoch();
   membership = drain_hosts({3, 4}).placement.value();
