@@ -470,7 +470,8 @@ void AgentCore::observe_job_membership() {
     // The coordinator moves the excess before the next epoch. The ranks that already run come first.
     const int max_count =
         count_inheritable_ranks(*observed_membership_, formation.get_self().host_id, job_options_.get_max_rank_count());
-    std::ranges::stable_partition(ranks, [this](int rank) { return std::ranges::binary_search(local_ranks_, rank); });
+    std::stable_partition(ranks.begin(), ranks.end(),
+                          [this](int rank) { return std::ranges::binary_search(local_ranks_, rank); });
     ranks.resize(std::min<std::size_t>(ranks.size(), max_count));
     std::ranges::sort(ranks);
   }
