@@ -57,8 +57,9 @@ void flush_stored_files(const Directory& directory, bool includes_output) {
 
 void update_unused_marker(const Directory& directory, bool has_ranks) {
   if (!has_ranks && !has_commit_file(directory)) {
-    directory.create();
-    directory.publish_file(kUnusedMarkerName, {});
+    // A slow fsync would delay the host's exit, and the loss of the marker costs only a needless report.
+    directory.create_temporary();
+    static_cast<void>(directory.create_file(kUnusedMarkerName));
   } else if (directory.read_status(kUnusedMarkerName)) {
     directory.remove_file(kUnusedMarkerName);
   }
