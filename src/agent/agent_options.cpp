@@ -1,6 +1,8 @@
 #include "agent/agent_options.hpp"
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "job/foreign_job.hpp"
 
@@ -25,6 +27,18 @@ bool is_local(const std::optional<protocol::Address>& address, bool needs_route)
   } catch (const Error&) {
     if (needs_route) throw;
     return false;
+  }
+}
+
+// The agent of a killed launcher holds `ports.first` until it has exited, so another port is only the last resort.
+FileDescriptor bind_listed_port(const protocol::Address& local, transport::PortRange ports) {
+  constexpr int kMaxAttemptCount = 100;
+  constexpr std::chrono::milliseconds kRetryInterval{20};
+  for (int attempt = 1;; ++attempt) {
+    FileDescriptor socket = transport::bind_udp_socket(local, ports);
+    if (transport::get_bound_address(socket.get()).port == ports.first || attempt == kMaxAttemptCount) return socket;
+    socket = {};
+    std::this_thread::sleep_for(kRetryInterval);
   }
 }
 
@@ -56,8 +70,9 @@ HostNetwork bind_cluster_network(const std::string& rendezvous, const Rendezvous
   // Another host on the first host's machine leaves the rendezvous ports to the listed hosts.
   const bool is_first_host = node_rank == 0;
   const bool is_port_reserved = !is_listed && !local_indexes.empty() && index == 0;
-  FileDescriptor socket = transport::bind_udp_socket(
-      local, is_port_reserved ? other_ports : transport::PortRange{contact.port, other_ports.last});
+  const transport::PortRange ports =
+      is_port_reserved ? other_ports : transport::PortRange{contact.port, other_ports.last};
+  FileDescriptor socket = is_listed ? bind_listed_port(local, ports) : transport::bind_udp_socket(local, ports);
   const bool is_port_taken = is_first_host && transport::get_bound_address(socket.get()).port != contact.port;
   return {.socket = std::move(socket),
           .contacts = list_contacts(addresses),

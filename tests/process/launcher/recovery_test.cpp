@@ -1,3 +1,4 @@
+#include <sys/syscall.h>
 #include <csignal>
 #include <memory>
 
@@ -127,6 +128,23 @@ TEST(Rendezvous, NamesAPortThatIsInUse) {
                                        make_rendezvous() + " --key-file " + create_key_file(directory));
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("is in use by another program"));
+}
+
+// The test holds the port as the agent of a killed launcher does, until the new launcher has tried it.
+TEST(Rendezvous, WaitsForAPortThatIsAboutToBeReleased) {
+  if (!std::filesystem::exists("/proc/self/syscall")) GTEST_SKIP() << "the kernel does not show system calls";
+  FileDescriptor other = transport::bind_udp_socket(transport::resolve_host_and_port(make_rendezvous()));
+  const TemporaryDirectory directory;
+  const std::string options =
+      "-n 2 --nodes 2 --rendezvous " + make_rendezvous() + " --key-file " + create_key_file(directory);
+  Subprocess first_host(make_run_command(options + " --node-rank 0"));
+  ASSERT_TRUE(wait_until([&] {
+    const std::string system_call = read_file("/proc/" + std::to_string(first_host.get_pid()) + "/syscall");
+    return system_call.starts_with(std::to_string(SYS_clock_nanosleep) + " ");
+  }));
+  other = {};
+  EXPECT_EQ(run_job(options + " --node-rank 1").exit_status, 0);
+  EXPECT_EQ(first_host.wait().exit_status, 0);
 }
 
 TEST(Rendezvous, WarnsOfASilentFirstHostLongBeforeTheTimeout) {
