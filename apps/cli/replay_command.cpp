@@ -15,6 +15,7 @@
 #include "cli/worker_job.hpp"
 #include "common/process_metrics.hpp"
 #include "rankscan/data_set.hpp"
+#include "rankscan/saved_output.hpp"
 #include "replay/export/export_stage.hpp"
 #include "replay/worker/background_task.hpp"
 #include "replay/worker/launcher_closing.hpp"
@@ -52,6 +53,25 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
 }
 
+bool has_committed_output(const std::filesystem::path& directory, std::uint64_t digest) try {
+  const SavedOutput output(std::array{directory});
+  return output.has_commit_record() && output.get_digest() == digest;
+} catch (const Error& error) {
+  print_diagnostic(fmt::format("warning: {}", error.what()));
+  return false;
+}
+
+// The job counts on the files that an earlier launcher of this host has written, possibly to another disk.
+void check_inherited_files(const replay::ReplayConfig& config, const replay::ResultSummary& summary,
+                           const replay::LauncherExport& launcher_export) {
+  if (config.output_directory.empty()) return;
+  const bool has_output = has_committed_output(config.output_directory, summary.digest);
+  if (has_output && launcher_export.has_receipt(summary.marker)) return;
+  throw std::runtime_error(
+      fmt::format("{} lacks the files that this host had at the job's end; run the job with --resume to restore them",
+                  has_output ? config.export_directory : config.output_directory));
+}
+
 // A host that has lost its ranks may have the files of an earlier attempt or job, and may not have completed its tasks.
 void complete_own_files(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
                         const replay::LauncherClosing& closing, const replay::LauncherExport& launcher_export,
@@ -65,9 +85,15 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
     if (!summary->run_identity.empty() && progress.start_seconds == 0) {
       replay::check_output_identity(options.config, summary->run_identity);
     }
+    if (progress.has_begun_closing_stream && !progress.has_closing_file) {
+      replay::throw_partial_stream(options.config.closing_path);
+    }
     replay::run_final_tasks_locally(remaining, *summary, received_books, closing,
                                     [&] { return input.make_local_input(options.config); });
     if (progress.has_closing_error) replay::check_closing_file_exists(remaining);
+    if (progress.has_inherited_ranks && !monitor.has_result()) {
+      check_inherited_files(options.config, *summary, launcher_export);
+    }
   } catch (const std::runtime_error&) {
     launcher_export.retire_stale_files(summary->marker, progress);
     throw;

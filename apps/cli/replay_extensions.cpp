@@ -30,7 +30,9 @@ agent::JobExtensions make_summary_extensions(const std::string& monitor_path) {
   const auto write_summary = [get_monitor](const std::string& text) {
     if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
   };
-  return {.read_result_summary = read_summary, .write_result_summary = write_summary};
+  return {.read_result_summary = read_summary,
+          .write_result_summary = write_summary,
+          .on_inherited_ranks = [get_monitor] { get_monitor().on_inherited_ranks(); }};
 }
 
 std::function<std::string()> make_error_reader(const std::string& monitor_path) {

@@ -19,6 +19,7 @@ MAX_CONTACT_DELAY_S = 1  # From the start of a launcher, or the repair of its li
 MAX_COMPLETION_S = 6  # From a job's declaration that it is complete until its first launcher has exited.
 EVENT_PREFIX = "== "  # Of the campaign's own lines in a launcher's log.
 LATE_HOST_LINE = "error: the job is complete, but it ended before this host had joined it"
+LOST_FILES_LINE = "lacks the files that this host had at the job's end; run the job with --resume to restore them"
 UNKNOWN_OUTCOME_LINE = "waited 5min (--recover-timeout)"
 DRAIN_LINE = "has drained, and has left the job"
 STOP_LINE = "the job was stopped before it was complete"
@@ -34,6 +35,7 @@ class LauncherRun:
     exit_time: float = math.inf
     heal_time: float = -math.inf  # The end of the latest partition that has cut it off.
     last_line: str = ""
+    has_other_disk: bool = False  # The campaign has erased or replaced the machine's disk before the start.
     was_killed: bool = False
     was_terminated: bool = False
 
@@ -65,6 +67,8 @@ def is_exit_expected(run: LauncherRun, successes: list[LauncherRun], has_stop: b
         return bool(successes) and was_unreachable(run, successes)
     if run.exit_time > max(end_time, run.start_time) + EXIT_TIMEOUT_S:
         return False
+    if status == FAILED_STATUS and last_line.endswith(LOST_FILES_LINE):
+        return run.has_other_disk and run.start_time > end_time - MAX_COMPLETION_S
     if status == FAILED_STATUS:
         return last_line.endswith(LATE_HOST_LINE) and max(run.start_time, run.heal_time) > end_time - MAX_COMPLETION_S
     if status == TERMINATED_STATUS:

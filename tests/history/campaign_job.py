@@ -1,7 +1,6 @@
 """A replay on machines in network namespaces, each with its own files, and the check of its result."""
 
 import json
-import math
 import os
 import random
 import re
@@ -109,7 +108,8 @@ class CampaignJob:
              *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
              "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
              "--log-format", "text", *self._input.get_options()], directory)
-        self._runs.append(LauncherRun(machine, self.launchers[machine]))
+        has_other_disk = (directory / ERASED_NAME).exists()
+        self._runs.append(LauncherRun(machine, self.launchers[machine], has_other_disk=has_other_disk))
         self.launchers[machine].watch_exit(self._runs[-1].record_exit)
         self._stage_readers[machine] = StageReader(self.launchers[machine])
 
@@ -166,13 +166,11 @@ class CampaignJob:
                 (directory / name).rename(directory / ERASED_NAME / name)
 
     def _get_final_directory(self, machine: int) -> Path:
-        """Returns where the machine's files are as its latest launcher has left them."""
-        is_erased = self._get_run(machine).start_time < self._erasure_times.get(machine, -math.inf)
+        """Returns where the files are that the machine's latest launcher with ranks has left."""
+        run = self._get_run(machine)
+        is_erased = machine in self._erasure_times and (run.start_time < self._erasure_times[machine]
+                                                        or run.get_status() != 0)
         return self.get_directory(machine) / (ERASED_NAME if is_erased else "")
-
-    def _get_lost_directory(self, machine: int) -> Path:
-        """Returns where the files are that the machine had at its latest loss."""
-        return self.get_directory(machine) / (ERASED_NAME if machine in self._erasure_times else "")
 
     def get_exit_statuses(self) -> list[Optional[int]]:
         return [self.launchers[machine].wait_for_exit(0) for machine in self.machines]
@@ -296,11 +294,11 @@ class CampaignJob:
         silent_count = max((result["host_count"] for result in results.values()), default=0) - len(results)
         late_losses = [machine for machine, count in reversed(self._losses.items()) if count == recovery_count
                        and statuses[machine] != 143 and machine not in results][:max(silent_count, 0)]
-        final_directories = sorted([*map(self._get_final_directory, results),
-                                    *map(self._get_lost_directory, late_losses)])
+        machines = sorted({*results, *late_losses})
+        final_directories = list(map(self._get_final_directory, machines))
         violations += self._input.check_closing_files(final_directories)
         violations += self._input.check_export(final_directories, [
-            path for path in map(self._get_final_directory, successful_machines) if path not in final_directories])
+            self._get_final_directory(machine) for machine in successful_machines if machine not in machines])
         directories = [directory / "output" for directory in final_directories]
         if not directories:
             return [*violations, "no machine has a result"]

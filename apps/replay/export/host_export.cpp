@@ -70,7 +70,9 @@ const SavedOutput* HostOutput::try_open() {
     try {
       const std::string name = "the output directory";
       const WatchedOperation operation("open", name);
-      output_ = options_.open_output();
+      SavedOutput output = options_.open_output();
+      // A read error hides the commit record, and the run would then be taken for one of release 0.3.
+      output_ = output.has_commit_record() ? std::move(output) : options_.open_output();
     } catch (const std::exception& error) {
       error_ = error.what();
     }

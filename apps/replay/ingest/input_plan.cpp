@@ -375,7 +375,14 @@ InputFile make_input_file(const TradeInput& input, std::size_t path_index) {
 
 bool is_file_available(const InputFile& file, bool has_one_host) {
   const WatchedOperation operation("look up", file.get_data_path());
-  return has_one_host || ::faccessat(AT_FDCWD, file.get_data_path().c_str(), R_OK, AT_EACCESS) == 0;
+  if (has_one_host) return true;
+  // No task runs here to meet an I/O error again, so a transient one must not hide the file.
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (::faccessat(AT_FDCWD, file.get_data_path().c_str(), R_OK, AT_EACCESS) == 0) return true;
+    if (errno == ENOENT) break;
+  }
+  return false;
 }
 
 void warn_of_unreadable_copy(const InputFile& file, const std::string& cause) {

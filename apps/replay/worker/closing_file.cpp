@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <climits>
 #include <stdexcept>
 
 #include "base/duration.hpp"
@@ -33,6 +34,21 @@ std::optional<std::uint64_t> read_closing_hash(const std::filesystem::path& path
   }
 }
 
+// A pipe accepts all or none of the first PIPE_BUF bytes.
+void write_stream(const std::string& path, std::span<const std::byte> bytes,
+                  const std::function<void(bool)>& set_begun) {
+  File stream = File::open_stream(path);
+  const std::size_t first_byte_count = std::min<std::size_t>(bytes.size(), PIPE_BUF);
+  set_begun(true);
+  try {
+    stream.write_next(bytes.first(first_byte_count));
+  } catch (const std::system_error&) {
+    set_begun(false);
+    throw;
+  }
+  stream.write_next(bytes.subspan(first_byte_count));
+}
+
 }  // namespace
 
 std::uint64_t hash_closing_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -48,14 +64,19 @@ void throw_closing_timeout(const ReplayConfig& config) {
                                        format_duration(config.io_timeout_ns)));
 }
 
+void throw_partial_stream(const std::string& path) {
+  throw std::runtime_error(fmt::format(
+      "the reader of --closing {} may have received only a part of the books; use those of another host", path));
+}
+
 ClosingWrite::ClosingWrite(const ReplayConfig& config) : path_(config.closing_path) {
   if (!is_stream(path_)) staged_.emplace(path_, config.launcher_id);
 }
 
-void ClosingWrite::publish_books(std::string_view text) {
+void ClosingWrite::publish_books(std::string_view text, const std::function<void(bool)>& set_begun) {
   if (!staged_) {
     if (!is_stream(path_)) throw std::runtime_error(fmt::format("--closing {} is no longer a pipe or a device", path_));
-    File::open_stream(path_).write_next(std::as_bytes(std::span(text)));
+    write_stream(path_, std::as_bytes(std::span(text)), set_begun);
     return;
   }
   check_is_replaceable(staged_->get_target_path());  // It may have been created during the replay.

@@ -1,6 +1,7 @@
 // One host's write of --closing, by the protocol of staged_file.hpp. Each function may block on the file system.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@ namespace rankscan::replay {
 [[nodiscard]] std::uint64_t hash_closing_text(std::string_view text);
 [[nodiscard]] std::optional<std::filesystem::file_time_type> read_modification_time(const std::filesystem::path& path);
 [[noreturn]] void throw_closing_timeout(const ReplayConfig& config);
+[[noreturn]] void throw_partial_stream(const std::string& path);
 
 // One attempt. The job must be known to have been running at some time between the construction and publish_books.
 class ClosingWrite {
@@ -21,8 +23,10 @@ class ClosingWrite {
 
   // False for a pipe or a terminal, which is written directly.
   [[nodiscard]] bool is_regular_file() const { return staged_.has_value(); }
-  // It has no effect if the attempt has been revoked.
-  void publish_books(std::string_view text);
+  // It has no effect if the attempt has been revoked. For a stream, `set_begun` gets true before the first byte, and
+  // false if that byte is refused.
+  void publish_books(
+      std::string_view text, const std::function<void(bool)>& set_begun = [](bool /*has_begun*/) {});
   // Revokes all other writers. Returns false if this attempt was revoked, or its books have been replaced or
   // removed. A script may move them only after the job's end, which is what `may_be_moved` states.
   [[nodiscard]] bool confirm_books(std::uint64_t job_id, bool may_be_moved = false) const;

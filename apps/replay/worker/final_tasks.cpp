@@ -95,19 +95,24 @@ FinalTasks::ClosingState FinalTasks::run_closing_phase(ClosingTask& task, std::f
 }
 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
-void FinalTasks::write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts) {
+std::optional<std::string> FinalTasks::write_closing_file(const std::string* text,
+                                                          const std::function<void()>& inform_idle_hosts) {
   const bool is_writer = text != nullptr && !config_.closing_path.empty();
   const auto task = std::make_shared<ClosingTask>(ClosingTask{is_writer});
   const auto stage_file = [task, config = config_] {
     task->is_confirmed = false;
     task->write.emplace(config);
   };
-  const auto publish_books = [task, text = is_writer ? *text : "", path = monitor_path_] {
-    ReplayMonitor monitor(path);
-    const bool is_regular_file = task->write.value().is_regular_file();
+  const auto publish_books = [task, text = is_writer ? *text : "", path = monitor_path_,
+                              closing_path = config_.closing_path] {
+    ClosingWrite& write = task->write.value();
+    if (write.is_regular_file()) return write.publish_books(text);
     // A pipe must get the books once.
-    if (is_regular_file || !monitor.get_progress().has_closing_file) task->write.value().publish_books(text);
-    if (!is_regular_file) monitor.on_closing_file_written();
+    ReplayMonitor monitor(path);
+    if (monitor.get_progress().has_closing_file) return;
+    if (monitor.get_progress().has_begun_closing_stream) throw_partial_stream(closing_path);
+    write.publish_books(text, std::bind_front(&ReplayMonitor::set_closing_stream_begun, &monitor));
+    monitor.on_closing_file_written();
   };
   const auto confirm_books = [task, path = monitor_path_, job_id = communicator_.get_job_id()] {
     if (!task->write.value().confirm_books(job_id)) return;
@@ -117,7 +122,7 @@ void FinalTasks::write_closing_file(const std::string* text, const std::function
   inform_idle_hosts();
   for (int attempt = 0; attempt < kMaxClosingAttemptCount; ++attempt) {
     // The collective call that ends the first phase proves that the job was still running after each file was staged.
-    if (run_closing_phase(*task, stage_file) == ClosingState::kNoWriter) return;
+    if (run_closing_phase(*task, stage_file) == ClosingState::kNoWriter) return std::nullopt;
     run_closing_phase(*task, publish_books);
     inform_idle_hosts();
     const ClosingState state = run_closing_phase(*task, confirm_books);
@@ -127,10 +132,11 @@ void FinalTasks::write_closing_file(const std::string* text, const std::function
     } catch (const std::runtime_error& error) {
       if (state == ClosingState::kFailed) throw;
       print_diagnostic(fmt::format("warning: {}; writing --closing again after the job's end", error.what()));
+      return error.what();
     }
     // If no host has the books, this fails with the error of a writer.
     if (state == ClosingState::kFailed) communicator_.barrier().throw_if_failed();
-    return;
+    return std::nullopt;
   }
   throw std::runtime_error(fmt::format("other writers have interfered with {} attempts to write the file of --closing",
                                        kMaxClosingAttemptCount));

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <future>
+#include <optional>
 #include <string>
 
 #include "base/time.hpp"
@@ -28,8 +29,9 @@ class FinalTasks {
   void check_output(bool is_reporter, std::function<void()> check);
   // `text` is null except on a reporting rank. `inform_idle_hosts` is collective. It precedes the write, and is
   // repeated afterwards for the hosts that have joined meanwhile. If some hosts write their files, the others only
-  // warn.
-  void write_closing_file(const std::string* text, const std::function<void()>& inform_idle_hosts);
+  // warn, and their reporting ranks return the error.
+  std::optional<std::string> write_closing_file(const std::string* text,
+                                                const std::function<void()>& inform_idle_hosts);
   // `task` owns its data, and is empty except on a reporting rank.
   void run_task(std::function<void()> task);
 

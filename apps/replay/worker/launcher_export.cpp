@@ -104,6 +104,15 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
   access_directory(update_directory);
 }
 
+bool LauncherExport::has_receipt(const MarkerSummary& agreed) const {
+  if (directory_.empty()) return true;
+  const auto is_present = std::make_shared<bool>(false);
+  access_directory([is_present, path = directory_, agreed] {
+    *is_present = ExportDirectory(path, agreed.export_id, agreed.job_id).has_receipt(agreed.commit_id);
+  });
+  return *is_present;
+}
+
 void LauncherExport::access_directory(std::function<void()> access) const {
   if (run_with_timeout(std::move(access), io_timeout_ns_)) return;
   throw std::runtime_error(fmt::format("--export {} has blocked for {} (--io-timeout)", directory_.string(),
@@ -114,6 +123,8 @@ void LauncherExport::retire_stale_files(MarkerSummary agreed, const ReplayProgre
   agreed.compressed_text.clear();
   complete_marker(agreed, progress);
   if (!progress.has_own_export_directory || progress.audit_id != agreed.get_audit_id()) return;
+  print_diagnostic(
+      fmt::format("warning: keep {}, because no other host has its share of the export", directory_.string()));
   access_directory([path = directory_, agreed] {
     const ExportDirectory directory(path, agreed.export_id, agreed.job_id);
     if (hash_marker(directory.read_marker().value_or("")) != agreed.hash) return;

@@ -25,6 +25,8 @@ class LauncherExport {
   // in an earlier attempt or job, except beside gathered files. Throws if it has another run's export, or a marker that
   // a later job may have written, or if it fails, is full, or blocks for --io-timeout.
   void complete_marker(const MarkerSummary& agreed, const ReplayProgress& progress) const;
+  // Whether the ranks of any launcher have completed the agreed export in this directory. True without --export.
+  [[nodiscard]] bool has_receipt(const MarkerSummary& agreed) const;
   // For a host that fails for another reason. It writes no marker, and removes the job's from a directory of its own,
   // because a marker shows that the host has its closing file. Its errors are only warnings.
   void retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const;

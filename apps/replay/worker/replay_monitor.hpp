@@ -122,6 +122,8 @@ struct ReplayProgress {
   std::atomic<std::size_t> marker_count;
   std::atomic<bool> has_own_export_directory;  // No other host with ranks has shared it at the latest marker.
   std::atomic<std::uint64_t> audit_id;         // Of the latest export that they have completed.
+  std::atomic<bool> has_inherited_ranks;       // See JobExtensions::on_inherited_ranks.
+  std::atomic<bool> has_begun_closing_stream;  // The reader of a pipe or a device may have a part of the books.
   std::atomic<std::size_t> summary_bytes;
   std::array<std::byte, kMaxSummaryBytes> summary;
   std::atomic<StatusCode> error_code;
@@ -184,6 +186,8 @@ class ReplayMonitor {
     progress_.partition_count = partition_count;
   }
 
+  void on_inherited_ranks() noexcept { progress_.has_inherited_ranks = true; }
+
   // The process that runs this host's tasks calls it.
   void on_marker(std::uint64_t hash) noexcept {
     progress_.marker_hashes[progress_.marker_count++ % progress_.marker_hashes.size()] = hash;
@@ -204,6 +208,7 @@ class ReplayMonitor {
     progress_.has_closing_error = true;
     progress_.has_closing_file = false;
   }
+  void set_closing_stream_begun(bool has_begun) noexcept { progress_.has_begun_closing_stream = has_begun; }
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 
  private:

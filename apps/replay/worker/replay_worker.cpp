@@ -306,16 +306,29 @@ class ReplayWorker {
     if (samples_) verify_result(result);
     const auto write_closing_file = [&] {
       enter_stage("closing");
-      final_tasks_.write_closing_file(books ? &books->text : nullptr, [&] { inform_idle_hosts(books); });
+      return final_tasks_.write_closing_file(books ? &books->text : nullptr, [&] { inform_idle_hosts(books); });
     };
     std::optional<ExportSummary> exported;
     if (config_.export_directory.empty()) {
       write_closing_file();
     } else {
-      exported = export_result(write_closing_file);
+      exported = export_result([&] { evict_host_without_books(write_closing_file()); });
     }
     if (books) write_summary(result, *books, exported);
     is_complete_ = true;
+  }
+
+  // Collective. A host with a `closing_error` may exit with 1, so the others take its share of the export. It asks
+  // once, and only if its loss cannot fail the job: it is the only such host, and enough others remain for the copies.
+  void evict_host_without_books(const std::optional<std::string>& closing_error) {
+    std::array<std::uint64_t, 1> error_count{closing_error ? 1U : 0U};
+    communicator_.all_reduce(error_count, error_count, make_sum_operator<std::uint64_t>()).throw_if_failed();
+    const bool is_dispensable = error_count[0] == 1 && config_.output_copy_count > 1 &&
+                                communicator_.get_host_count() > config_.output_copy_count;
+    input_handler_.run_guarded(config_.step_count, [&] {
+      if (closing_error && is_dispensable && !std::exchange(has_requested_eviction_, true))
+        throw HostError(EIO, "this host cannot write --closing, so it leaves its export files to the other hosts");
+    });
   }
 
   [[nodiscard]] bool has_other_launchers() const { return !options_.notice_path.empty(); }
@@ -432,6 +445,7 @@ class ReplayWorker {
   bool is_timer_started_ = false;
   bool is_reporter_ = false;
   bool is_complete_ = false;
+  bool has_requested_eviction_ = false;  // Because of its closing file.
   int restoration_count_ = 0;
   std::uint64_t reported_attempt_id_ = 0;
   std::optional<std::uint64_t> started_recovery_count_;

@@ -35,6 +35,8 @@ A task does not create a missing directory itself, although that would save the 
 | Evict the host, as for any other error | No other host can do its work. The eviction would rewrite its share of the export and its copies for nothing, fails a job of two hosts, and evicts all hosts in turn if a shared path is full |
 | Continue without its file, and let its launcher try again | Chosen. The launcher already does that for a host without ranks, and exits with 1 if it fails. The ranks pass it the books |
 
+A [later fix](faults-that-a-tester-found-at-the-end-of-a-night.md) also evicts the host where that cannot fail the job, so that the hosts with status 0 have the whole export.
+
 The job still fails if no host can write the file, because the export's marker would otherwise show a night without books.
 
 **Cost.** A host's marker can exist without its closing file until its launcher has tried again. If that fails, the launcher removes the marker, unless the

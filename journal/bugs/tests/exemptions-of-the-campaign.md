@@ -23,6 +23,4 @@ Two rules remain, because the manual states them as limits, and no system could 
 
 **Wrong first attempts**, both in the checker: it read a launcher's last line after its successor had appended to the same log, and it did not resume a job in which some hosts had exited with 0 before all were killed.
 
-**Open.** In 1 of 270 nights, a host with ranks was lost after the declaration, and returned with an older disk before the outcome. It exited with 0, and wrote the marker, which lists two files that only its former disk had.
-For the job that is a disk lost after its last call, which the checker allows once, and a resume repairs it. But that host could notice it, and should exit with 1. The marker identifies a host only by its name and directory, which
-several machines may share, so no fix was made.
+**A find.** In 1 of 270 nights, a host [returned with an older disk and exited with 0](../termination/host-that-returns-without-its-files.md). The checker was first changed to excuse that. The change is undone, and the product fixed.

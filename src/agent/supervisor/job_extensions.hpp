@@ -19,6 +19,8 @@ struct JobExtensions {
   // They run in the process of an agent, any number of times.
   std::function<std::string()> read_result_summary;
   std::function<void(const std::string&)> write_result_summary;
+  // Runs in an agent that learns that the job is complete, if an earlier agent ran this host's ranks at the job's end.
+  std::function<void()> on_inherited_ranks;
   // Returns the error for which a rank has just exited, or an empty string if the rank has printed it. If that exit
   // fails the job, the error becomes the message of the outcome. It runs in an agent.
   std::function<std::string()> read_error;

@@ -153,6 +153,11 @@ bool Supervisor::kill_ranks() {
 void Supervisor::record_outcome(const protocol::JobOutcome& outcome) {
   const auto& write_summary = context_.extensions.write_result_summary;
   if (outcome.is_complete() && write_summary) write_summary(outcome.message);
+  const protocol::Formation& formation = agent_.get_core().get_job().get_formation();
+  const bool has_inherited_ranks =
+      formation.get_membership() && !formation.is_spare() && !(formation.is_member() && formation.has_had_epoch());
+  const auto& on_inherited_ranks = context_.extensions.on_inherited_ranks;
+  if (outcome.is_complete() && has_inherited_ranks && on_inherited_ranks) on_inherited_ranks();
   job_status_.record_agreed_outcome(outcome);
 }
 

@@ -142,6 +142,7 @@ TEST_F(ExportHostFault, AClosingFileOfAnEarlierAttemptDoesNotCount) {
   const ProcessResult result = wait_for_host(1);
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("the job is complete, but"));
+  EXPECT_THAT(result.standard_error, HasSubstr("no other host has its share of the export"));
   expect_whole_export({0, 1});
   EXPECT_FALSE(exists(get_path(1, "export/_export.json")));
 }
@@ -154,6 +155,94 @@ TEST_F(ExportHostFault, AHostWithoutItsClosingFileKeepsASharedMarker) {
   for (const int host : kHosts) EXPECT_EQ(wait_for_host(host).exit_status, host == 1 ? 1 : 0) << host;
   expect_whole_export({0});
 }
+
+TEST_F(ExportHostFault, AHostWithoutItsClosingFileLeavesItsShareToTheOthers) {
+  create_symlink("/dev/full", get_path(1, "closing.csv"));
+  start_job(kHosts, kNight);
+  for (const int host : kHosts) EXPECT_EQ(wait_for_host(host).exit_status, host == 1 ? 1 : 0) << host;
+  expect_whole_export({0, 2});
+  expect_whole_export(kHosts);
+  EXPECT_EQ(run_on_machine("records --check ../0/output ../2/output", 3).exit_status, 0);
+}
+
+TEST_F(ExportHostFault, APipeGetsNoByteOfTheBooksTwice) {
+  std::string trades = "symbol,side,quantity,price\n";
+  for (int index = 0; index < kRowCount; ++index) trades += fmt::format("S{},buy,1,1\n", index);
+  write_file(kHosts, "trades.csv", trades);
+  block_closing_file(get_path(1));
+  const FileDescriptor pipe(::open(get_path(1, "closing.csv").c_str(), O_RDONLY | O_NONBLOCK));
+  start_job(kHosts, kReplay + " --closing closing.csv --io-timeout 3s");
+  for (const int host : {0, 2}) EXPECT_EQ(wait_for_host(host).exit_status, 0) << host;
+  const ProcessResult result = wait_for_host(1);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("may have received only a part of the books"));
+  const std::string books = read_file(get_path(0, "closing.csv"));
+  std::string received(books.size(), '\0');
+  received.resize(std::max<ssize_t>(::read(pipe.get(), received.data(), received.size()), 0));
+  EXPECT_FALSE(received.empty());
+  EXPECT_TRUE(books.starts_with(received));
+}
+
+TEST_F(ExportHostFault, OneFailedLookUpOfTheOnlyCopyOfATradeFile) {
+  for (const int host : {0, 2}) remove(get_path(host, "trades.csv"));
+  set_fault({1}, {fmt::format("{}@0", EIO), "access", "trades.csv", "replay-worker"});
+  start_job(kHosts, kNight);
+  EXPECT_EQ(wait_for_hosts(), kHosts);
+  expect_whole_export(kHosts);
+}
+
+// Opening the output reads the record twice: to see that the run is finished, and for its ranges.
+TEST_F(ExportHostFault, OneFailedReadOfACommitRecord) {
+  ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
+  for (const int host : kHosts) {
+    const PathFault fault{fmt::format("{}@1", EIO), "pread", "output/commit-"};
+    wrappers_[host] = fault.make_wrapper(host == 0 ? get_marker_path() : get_path(host, "fault"));
+  }
+  start_records_job();
+  EXPECT_EQ(wait_for_hosts(), kHosts);
+  expect_whole_export(kHosts);
+}
+
+class HostRestartBeforeTheOutcome : public ExportHostFault {
+ protected:
+  // Host 2 is lost after its rank has declared the job complete. The outcome waits 45 s for its result.
+  ProcessResult restart_host(const std::vector<std::string>& lost_names) {
+    const std::string words = kNight + " --resume --timeout 30s";
+    set_fault({2}, {"block", "exit", "", "replay-worker"});
+    start_job(kHosts, words);
+    EXPECT_TRUE(wait_for_fault());
+    EXPECT_TRUE(wait_until(
+        [&] { return find_rank_process(*launchers_[0], 0) <= 0 && find_rank_process(*launchers_[1], 1) <= 0; }));
+    kill_host(2);
+    wrappers_.clear();
+    for (const std::string& name : lost_names) EXPECT_GT(remove_all(get_path(2, name)), 0);
+    start_command(2, words + make_job_options(kHosts.size(), 2));
+    for (const int host : {0, 1}) EXPECT_EQ(wait_for_host(host).exit_status, 0) << host;
+    return wait_for_host(2);
+  }
+
+  void expect_missing_files(const std::vector<std::string>& lost_names) {
+    const ProcessResult result = restart_host(lost_names);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error,
+                HasSubstr("the job is complete, but " + lost_names.front() + " lacks the files"));
+    EXPECT_FALSE(exists(get_path(2, "export/_export.json")));
+    start_job(kHosts, kNight + " --resume");
+    EXPECT_EQ(wait_for_hosts(), kHosts);
+    expect_whole_export(kHosts);
+  }
+};
+
+TEST_F(HostRestartBeforeTheOutcome, SucceedsWithItsDisk) {
+  EXPECT_EQ(restart_host({}).exit_status, 0);
+  expect_whole_export(kHosts);
+}
+
+TEST_F(HostRestartBeforeTheOutcome, FailsWithoutItsOutput) {
+  expect_missing_files({"output", "export", "closing.csv"});
+}
+
+TEST_F(HostRestartBeforeTheOutcome, FailsWithoutItsExport) { expect_missing_files({"export"}); }
 
 TEST_F(ExportHostFault, AFailedDiskUnderTheRecordsCommand) {
   ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);

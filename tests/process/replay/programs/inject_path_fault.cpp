@@ -1,9 +1,9 @@
 // Usage: inject_path_fault FAULT CALL PROGRAM_PART PATH_PART MARKER_PATH COMMAND...
 //
-// Runs the command. A system call CALL (open, mkdir, read, pread or write) of it or a descendant matches if the
-// caller's command line contains PROGRAM_PART, and the file's path PATH_PART. The first match creates MARKER_PATH. If
-// that exists already, another instance has injected the fault, and this one injects none. FAULT is one of:
-//   NUMBER  Each match fails with this errno.
+// Runs the command. A system call CALL (open, access, mkdir, read, pread, write or exit) of it or a descendant matches
+// if the caller's command line contains PROGRAM_PART, and the file's path PATH_PART. The first match creates
+// MARKER_PATH. If that exists already, another instance has injected the fault, and this one injects none. FAULT is:
+//   NUMBER  Each match fails with this errno. With the suffix @INDEX, only that match does, counted from 0.
 //   block   Each match blocks while MARKER_PATH exists.
 //   kill    The process of the first match is killed.
 //   chmod   Each match updates the change time of its file.
@@ -28,6 +28,7 @@ struct SystemCall {
 
 const std::map<std::string, SystemCall> kSystemCalls {
   {"open", {SYS_openat, 1}}, {"read", {SYS_read}}, {"pread", {SYS_pread64}}, {"write", {SYS_write}},
+      {"access", {SYS_faccessat2, 1}}, {"exit", {SYS_exit_group}},
 #if defined(SYS_mkdir)
       {"mkdir", {SYS_mkdir, 0}},
 #else
@@ -56,6 +57,8 @@ int main(int argument_count, char** arguments) {
   const SystemCall system_call = kSystemCalls.at(arguments[2]);
   const char* const marker_path = arguments[5];
   std::optional<bool> is_enabled;  // The first match decides.
+  const std::size_t suffix_offset = fault.find('@');
+  int match_index = 0;
   rankscan::test::run_intercepted(system_call.number, arguments + 6, [&](const InterceptedCall& call) {
     if (is_enabled == false) return call.continue_call();
     const std::string path = read_path(call, system_call);
@@ -71,6 +74,8 @@ int main(int argument_count, char** arguments) {
       is_enabled = false;
     } else if (fault == "chmod") {
       std::filesystem::permissions(path, std::filesystem::perms::owner_read, std::filesystem::perm_options::add);
+      call.continue_call();
+    } else if (suffix_offset != std::string::npos && match_index++ != std::stoi(fault.substr(suffix_offset + 1))) {
       call.continue_call();
     } else {
       call.fail_call(std::stoi(fault));
