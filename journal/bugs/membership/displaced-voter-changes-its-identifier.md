@@ -10,4 +10,4 @@ identifier. Its agent restarts with the earlier state and draws another identifi
 **No fix was tried.** The identifier could be derived from a stored incarnation. That needs a proof that the successor may vote under it, and changes the random numbers of all
 scenarios that depend on a seed.
 
-**Test.** `KnownIssueTakeover.AReplacedHostThatRestartsKeepsItsVote`. It depends on the seed.
+**Test.** `KnownIssueTakeover.AReplacedHostThatRestartsKeepsItsVote`. It builds that sequence, because the seed no longer shows it. With working stores, the job continues.

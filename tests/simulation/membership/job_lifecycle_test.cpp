@@ -1,5 +1,6 @@
 // Durable votes, the start of a new job on hosts that remember an earlier one, and the agreed outcome.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulated_job.hpp"
 
@@ -236,6 +237,29 @@ TEST(IdleHosts, OneOfTwoHostsWithANodeRankBecomesASpareAndStaysOne) {
   ASSERT_TRUE(job.run_until_step());
   EXPECT_EQ(job.get_host(4).get_rank_count(), 4);
   job.expect_completion({2, 3, 4, 5, kSparePort});
+}
+
+// See journal/bugs/membership/displaced-voter-changes-its-identifier.md.
+TEST(KnownIssueTakeover, AReplacedHostThatRestartsKeepsItsVote) {
+  RunningJob job(3);
+  bool can_store = true;
+  HostCommand command = job.get_host(3).get_command();
+  command.can_store = [&can_store] { return can_store; };
+  job.start_host(command);
+  job.run_for(5 * kSecondNs);
+  can_store = false;
+  job.isolate_hosts({3});
+  job.start_host({2, kSparePort});
+  job.run_for(10 * kSecondNs);
+  job.set_partition(nullptr);
+  job.run_for(10 * kSecondNs);
+  ASSERT_GE(job.get_formation(3).get_self().host_id, kFirstSpareHostId);
+  ASSERT_EQ(job.get_latest_membership()->list_voters().size(), 4U);
+  job.isolate_hosts({1});
+  job.restart_agent(3);
+  can_store = true;
+  const bool has_continued = job.run_until_step();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_continued), "has_continued");
 }
 
 TEST(IdleHosts, DuplicateThatFailsBeforeItIsListedDoesNotFailTheJob) {

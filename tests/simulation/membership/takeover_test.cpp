@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/rank_placement.hpp"
 #include "fault_scenario.hpp"
@@ -107,11 +106,6 @@ TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_
 // See journal/bugs/membership/wait-for-a-job-that-started-without-a-host.md.
 TEST(Takeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
   for (const std::uint64_t seed : {12916119, 910275}) EXPECT_NO_THROW(run_fault_scenario(seed)) << seed;
-}
-
-// See journal/bugs/membership/displaced-voter-changes-its-identifier.md.
-TEST(KnownIssueTakeover, AReplacedHostThatRestartsKeepsItsVote) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(3811297)), "a majority continues without an operator");
 }
 
 // In this scenario, a host of a second job restarts, and finds the only voter that the first job has left.
