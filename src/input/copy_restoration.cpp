@@ -15,22 +15,23 @@ namespace {
 // Copies that the job can do without leave room for its output.
 constexpr std::uint64_t kFreeSpaceDivisor = 4;
 
-void check_free_space(const storage::Directory& directory, const SetRecord& record,
-                      std::span<const ChunkRange> missing) {
+}  // namespace
+
+void check_free_space(const storage::Directory& directory, const SetRecord& record, std::span<const ChunkRange> missing,
+                      std::atomic<std::uint64_t>* reserved_bytes) {
   std::map<std::uint64_t, std::uint64_t> piece_bytes;
   for (const ChunkDescriptor& chunk : record.chunks) {
     piece_bytes[chunk.id] = chunk.byte_count / chunk.partitions.get_length() + sizeof(PieceEntry);
   }
   std::uint64_t byte_count = 0;
   for (const ChunkRange& range : missing) byte_count += piece_bytes[range.chunk_id] * range.partitions.get_length();
+  if (reserved_bytes != nullptr) byte_count = *reserved_bytes += byte_count;
   const std::string path = directory.get_path();
   if (byte_count >
       run_file_operation("look up", path, [&] { return std::filesystem::space(path).available; }) / kFreeSpaceDivisor) {
     throw std::runtime_error(fmt::format("their {} bytes exceed a quarter of the free space", byte_count));
   }
 }
-
-}  // namespace
 
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
                                     FragmentStore& store, std::vector<ChunkRange> missing,
@@ -64,7 +65,7 @@ bool CopyRestoration::operator()(const storage::Directory& directory) const try 
   if (missing.empty()) return true;
   if (placement->replacement_token.stop_requested()) return false;
   options.must_synchronise ? publish_set_record(directory, *record) : directory.create();
-  check_free_space(directory, *record, missing);
+  check_free_space(directory, *record, missing, reserved_bytes.get());
   FragmentStore store(options);
   missing = copy_pieces(*remote, placement, store, std::move(missing), progress.get());
   store.flush();

@@ -1,6 +1,7 @@
 // Fetches the pieces of a committed set that this host lacks, or has only in damaged files.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -19,6 +20,10 @@ std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::share
                                     FragmentStore& store, std::vector<ChunkRange> missing,
                                     storage::RestorationProgress* progress = nullptr);
 
+// Throws if the `missing` pieces exceed a quarter of the free space, after it has added them to any `reserved_bytes`.
+void check_free_space(const storage::Directory& directory, const SetRecord& record, std::span<const ChunkRange> missing,
+                      std::atomic<std::uint64_t>* reserved_bytes);
+
 // A job for a DirectoryWorker. It returns true if the host then has all of `partitions`. A fault only causes a warning.
 struct CopyRestoration {
   std::shared_ptr<SetFiles> files;
@@ -27,6 +32,8 @@ struct CopyRestoration {
   std::shared_ptr<const SetPlacement> placement;
   PartitionSet partitions;
   StoreOptions options;
+  // If it is set: the sum over the restorations that share one limit on their space.
+  std::shared_ptr<std::atomic<std::uint64_t>> reserved_bytes{};
   // It begins at once, because the worker may start after a loop's first poll.
   std::shared_ptr<storage::RestorationProgress> progress = remote->get_client().begin_restoration();
 

@@ -145,7 +145,8 @@ void DataSetState::start_claim_lock(const detail::HostResources& resources) {
       [claim = claim_](const storage::Directory& directory) { return claim->acquire_lock(directory); });
 }
 
-std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set) {
+std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set,
+                                                  std::shared_ptr<std::atomic<std::uint64_t>> reserved_bytes) {
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
   HostLayout layout = *placement->layout;
   for (std::size_t host = 0; skips_hosts_without_set && host < layout.leaders.size(); ++host) {
@@ -162,8 +163,8 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool s
   partitions.insert(placement->copies[layout.own_index].damaged);
   if (partitions.get_ranges().empty()) return {};
   const detail::HostResources& resources = layout.own_host.resources;
-  return get_worker(resources).submit_job(
-      CopyRestoration{files_, remote_, record_, placement, partitions, make_store_options(resources)});
+  return get_worker(resources).submit_job(CopyRestoration{files_, remote_, record_, placement, partitions,
+                                                          make_store_options(resources), std::move(reserved_bytes)});
 }
 
 void DataSetState::remove(bool removes_directory) {

@@ -98,8 +98,9 @@ class DataSetState {
   void start_claim_lock(const detail::HostResources& resources);
   // On a leader: fetches the copies that the current placement lacks for `copy_count`, and that belong on this host.
   // The result is invalid if there are none. A fault only causes a warning. With `skips_hosts_without_set`, no copy is
-  // planned for a host that does not serve the set.
-  std::future<bool> start_restoration(std::size_t copy_count, bool skips_hosts_without_set = false);
+  // planned for a host that does not serve the set. For `reserved_bytes`, see CopyRestoration.
+  std::future<bool> start_restoration(std::size_t copy_count, bool skips_hosts_without_set = false,
+                                      std::shared_ptr<std::atomic<std::uint64_t>> reserved_bytes = {});
 
   // Removes the files of this origin, and with `removes_directory` the directory if that is then empty.
   void remove(bool removes_directory = true);

@@ -330,10 +330,11 @@ void HostNetwork::locate_sets(const LeaderContext& context) {
   if (election_.has_sets) share_sets(context);
   if (set_signal_ || has_known_sets()) publish_copies(min_count);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
+  const auto reserved_bytes = std::make_shared<std::atomic<std::uint64_t>>(0);
   for (const std::shared_ptr<DataSetState>& set : std::span(sets).subspan(open_sets.size())) {
     if (!durable_sets_.get_entries().contains(set->get_options().set_id)) continue;
     closed_sets_.push_back(set);
-    set->start_restoration(set->get_record()->copy_count, /*skips_hosts_without_set=*/true);
+    set->start_restoration(set->get_record()->copy_count, /*skips_hosts_without_set=*/true, reserved_bytes);
   }
 }
 
@@ -349,7 +350,12 @@ void HostNetwork::register_set(const LeaderContext& context, const DataSetState&
 }
 
 bool HostNetwork::may_have_missed_replacement(std::uint64_t origin_id) const {
-  return set_registry_ && set_registry_->have_ranks_moved() && !process_history_->has_seen_calls_since(origin_id);
+  if (!set_registry_ || !set_registry_->have_ranks_moved() || process_history_->has_seen_calls_since(origin_id))
+    return false;
+  // A host that has never had the set sees it in a shared directory.
+  return std::ranges::any_of(set_registry_->list_sets(), [origin_id](const auto& entry) {
+    return entry.second.origin_id == origin_id && !entry.second.directory.empty();
+  });
 }
 
 void HostNetwork::share_sets(const LeaderContext& context) {

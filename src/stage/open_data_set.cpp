@@ -115,7 +115,7 @@ class SetOpener {
     if (is_identity_ambiguous(summaries)) return nullptr;
     auto record = select_record(context, directory_, summaries, records,
                                 [&](const RecordSummary& summary) { return is_selected(summary, summaries); });
-    if (record && context.layout->is_subgroup && !options_.identity)
+    if (record && context.layout->is_subgroup && !options_.identity && have_same_writer(record->origin_id, writer_id_))
       check_is_current(context, record->origin_id, records);
     return record;
   }
@@ -221,6 +221,7 @@ class SetOpener {
   const std::filesystem::path& directory_;
   const OpenDataSetOptions& options_;
   StageDescription description_{.name = options_.stage, .is_stop_requested = options_.is_stop_requested};
+  std::uint64_t writer_id_ = compute_writer_id(communicator_);
   std::shared_ptr<input::DataSetState> state_;
   std::optional<Nanoseconds> wait_deadline_;
   bool is_numbered_ = false;

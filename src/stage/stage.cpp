@@ -243,9 +243,12 @@ std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage
   // A loop repeats its callbacks without a mark, and run_stage_attempts refuses two equal stages in them.
   const std::uint64_t call_key =
       state.is_in_loop ? state.loop_key : state.allocate_call_key(fmt::format("set {:016x}", stage_key));
-  const std::uint64_t writer_id =
-      storage::compute_checksum(std::as_bytes(std::span(&state.member_hash, 1)), state.job_id);
-  return derive_origin_id(writer_id, {stage_key, call_key});
+  return derive_origin_id(compute_writer_id(communicator), {stage_key, call_key});
+}
+
+std::uint64_t compute_writer_id(Communicator& communicator) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  return storage::compute_checksum(std::as_bytes(std::span(&state.member_hash, 1)), state.job_id);
 }
 
 std::uint64_t derive_origin_id(std::uint64_t origin_id, std::array<std::uint64_t, 2> words) {

@@ -46,6 +46,8 @@ std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageD
 [[nodiscard]] std::uint64_t derive_origin_id(std::uint64_t origin_id, std::array<std::uint64_t, 2> words);
 // True if the same members of one job have allocated both. It is wrong once in 2^24, so it must not justify a removal.
 [[nodiscard]] bool have_same_writer(std::uint64_t origin_id, std::uint64_t other_origin_id) noexcept;
+// It has the same writer as each origin that these members allocate in this job.
+[[nodiscard]] std::uint64_t compute_writer_id(Communicator& communicator);
 [[nodiscard]] std::uint64_t hash_task_names(std::span<const Task> tasks);
 
 }  // namespace rankscan::stage

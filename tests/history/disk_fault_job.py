@@ -111,7 +111,11 @@ class DiskFaultJob:
         disks = list(map(self._get_disk, machines))
         violations += self._night.check_closing_files(disks)
         violations += self._night.check_export(disks, [])
-        # A host that is evicted in the commit can have a commit record without the last checkpoint, but has no result.
+        for disk in disks:
+            check = subprocess.run([self._program, "records", "--check-directory", disk / "output"],
+                                   capture_output=True, text=True, check=False)
+            violations += [f"the runbook's check fails: {check.stderr}"] if check.returncode != 0 else []
+        # Only the hosts that had ranks at the end count for the two copies.
         directories = [disk / "output" for disk, text in zip(disks, outputs) if text]
         violations += self._night.check_local_records(directories, 2)
         if error := self._night.check_records(directories):

@@ -26,6 +26,11 @@ closed subgroup drops, and which can be older than the directory.
 I first deleted the other hosts' paths altogether, since the registry has this host's. The tester's replacement then still used the old path, because it had the old state directory. Using only a directory
 with the commit record would have ended a rolling replacement at its last host, so equal paths remain as the one piece of evidence.
 
+A further model tester found two regressions in these fixes:
+- The refusal also hit a set that the job had written into a shared directory, after one drain (`MissedReplacement.ASubgroupOpens*`). It now needs a set that this subgroup has written, on a host that has had it before.
+  A subgroup that replaces another writer's set while all its hosts are absent can still open the earlier one.
+- Forty closed sets each took a quarter of the free space at once, and filled the disk. They now share that limit (`CopyRestoration.*`).
+
 ## Cost and limits
 - Each epoch of a job with data sets has three more gathers among the leaders, and a restarted leader reads the commit records.
 - The verification and the further copies of a drain share 8 s. Damage that they do not reach in that time is that of a lost host's other copy. Ranks that make only plain calls verify nothing.
