@@ -50,6 +50,12 @@ add_test(NAME history.disk-faults
                  --match "replay-worker.(write|sync)..*(cells|/export/|/part-)" --stride 14 --parallel 2
                  --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(history.disk-faults PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
+add_test(NAME history.disk-faults-in-the-commit
+         COMMAND sh -c "rm -rf commit-faults && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
+                 ${CMAKE_CURRENT_SOURCE_DIR}/disk_fault_sweep.py commit-faults --inputs amended --machines 1 --distinct
+                 --match "(sync|rename)...output/(commit|checkpoint)-" --faults error --parallel 2
+                 --binary-directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(history.disk-faults-in-the-commit PROPERTIES LABELS history PROCESSORS 2 SKIP_RETURN_CODE 77)
 add_test(NAME history.damage
          COMMAND sh -c "rm -rf damage && exec \"$@\"" sh ${RANKSCAN_TEST_PYTHON} -B
                  ${CMAKE_CURRENT_SOURCE_DIR}/damage_sweep.py damage --parallel 1

@@ -12,3 +12,6 @@ directory with that file and no commit record. Accepting every directory without
 **Cost.** One `stat` on each host. A spare now creates its output directory. A blocked disk delays its host's exit by 2 s, and the check then reports that directory.
 
 **Test.** `LocalDisks.TheDirectoryCheckTellsAHostWithoutRanksFromALostCommitRecord`.
+
+**A second case.** The sweep of disk faults first skipped the directories of hosts without a result. With this check on every host that exits with 0, 6 of 75 jobs failed: a host that is evicted during the commit
+has the record, but not the last checkpoint. Such a directory is now unused too.

@@ -16,9 +16,18 @@ namespace {
 
 constexpr std::string_view kUnusedMarkerName = "unused";
 
-bool has_commit_file(const Directory& directory) {
-  return std::ranges::any_of(directory.list_files(),
-                             [](const std::string& name) { return parse_commit_name(name).has_value(); });
+bool has_last_checkpoint(const Directory& directory, const Manifest& manifest) {
+  const std::optional<Checkpoint> checkpoint =
+      find_checkpoint(directory, manifest.run_id, manifest.step_count).checkpoint;
+  return checkpoint && checkpoint->step == manifest.step_count;
+}
+
+// A host that loses its ranks during the commit can have the record without the last checkpoint.
+bool has_complete_commit(const Directory& directory) {
+  const auto is_commit_name = [](const std::string& name) { return parse_commit_name(name).has_value(); };
+  if (std::ranges::none_of(directory.list_files(), is_commit_name)) return false;
+  const std::optional<Manifest> manifest = read_manifest(directory);
+  return !manifest || has_last_checkpoint(directory, *manifest);
 }
 
 // Returns the checksums of `ranges`, from the intact extents of their file. A replaced process may have extended it.
@@ -56,7 +65,7 @@ void flush_stored_files(const Directory& directory, bool includes_output) {
 }
 
 void update_unused_marker(const Directory& directory, bool has_ranks) {
-  if (!has_ranks && !has_commit_file(directory)) {
+  if (!has_ranks && !has_complete_commit(directory)) {
     // A slow fsync would delay the host's exit, and the loss of the marker costs only a needless report.
     directory.create_temporary();
     static_cast<void>(directory.create_file(kUnusedMarkerName));
@@ -66,7 +75,7 @@ void update_unused_marker(const Directory& directory, bool has_ranks) {
 }
 
 bool is_unused_directory(const Directory& directory) {
-  return directory.read_status(kUnusedMarkerName) && !has_commit_file(directory);
+  return directory.read_status(kUnusedMarkerName) && !has_complete_commit(directory);
 }
 
 std::size_t check_committed_directory(const Directory& directory) {
@@ -74,9 +83,7 @@ std::size_t check_committed_directory(const Directory& directory) {
   const std::optional<Manifest> manifest = read_manifest(directory);
   if (!manifest) throw std::runtime_error(directory.get_path(kManifestName) + " is missing");
   const std::optional<CommitRecord> record = find_commit_record(directory, manifest->run_id);
-  const std::optional<Checkpoint> checkpoint =
-      find_checkpoint(directory, manifest->run_id, manifest->step_count).checkpoint;
-  if (!record || !checkpoint || checkpoint->step != manifest->step_count) {
+  if (!record || !has_last_checkpoint(directory, *manifest)) {
     throw std::runtime_error(fmt::format("{} has no intact {}; resume the run to write it", directory.get_path(),
                                          record ? "checkpoint of the last step" : "commit record"));
   }
