@@ -95,11 +95,7 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
 
 void watch_preparation(launcher::StallWatchdog& watchdog, const std::vector<std::string>& input_paths) {
   watchdog.start_watching("an access to this host's input or output before the job");
-  const auto is_stream = [](const std::string& path) {
-    std::error_code error;
-    return std::filesystem::is_other(path, error);
-  };
-  if (std::ranges::any_of(input_paths, is_stream)) watchdog.stop_watching();
+  watchdog.stop_watching_for_streams(input_paths);
 }
 
 }  // namespace rankscan::cli

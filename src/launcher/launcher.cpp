@@ -504,6 +504,7 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
   std::fflush(nullptr);
   StallWatchdog watchdog(job::get_recover_timeout(options, true), "--recover-timeout");
   watchdog.start_watching("an access to the key file, the state directory or the trace file");
+  watchdog.stop_watching_for_streams({options.key_file, options.trace_file});
   Launcher launcher(options,
                     {.executable = *executable,
                      .arguments = arguments,

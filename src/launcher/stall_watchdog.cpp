@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <filesystem>
 
 #include "agent/supervisor/signal_source.hpp"
 #include "base/duration.hpp"
@@ -35,6 +36,18 @@ TimeBounds measure_other_threads() {
   const Nanoseconds earlier_own_ns = read_clock(CLOCK_THREAD_CPUTIME_ID);
   const Nanoseconds total_ns = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   return {total_ns - read_clock(CLOCK_THREAD_CPUTIME_ID), total_ns - earlier_own_ns};
+}
+
+bool has_stream(const std::string& path) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  if (fs::is_other(path, ignored)) return true;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry->is_other(ignored)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -71,6 +84,10 @@ void StallWatchdog::exit_after_stall() {
   print_diagnostic(fmt::format("{} has blocked {}", message_prefix_, *duration));
   flush_log_backlog(kLogFlushTimeoutNs);
   ::_exit(exit_status_);
+}
+
+void StallWatchdog::stop_watching_for_streams(const std::vector<std::string>& paths) {
+  if (std::ranges::any_of(paths, has_stream)) stop_watching();
 }
 
 void StallWatchdog::stop_watching() {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -27,6 +28,8 @@ class StallWatchdog {
   void start_watching(std::string activity);
   // Afterwards the process has no further thread, and may wait for a pipe.
   void stop_watching();
+  // Stops if one of `paths` is a pipe or a device, or a directory with one, because its peer may take any time.
+  void stop_watching_for_streams(const std::vector<std::string>& paths);
 
   // `function` runs a job, or follows one, and returns its exit status. The watch resumes afterwards, also after an
   // exception.

@@ -138,6 +138,10 @@ void check_export_directory(const fs::path& path, bool allows_export) {
 
 std::optional<std::string> read_export_marker(const fs::path& path) { return read_text(path / kExportMarkerName); }
 
+bool has_all_listed_files(const fs::path& path, const StoredMarker& marker) {
+  return std::ranges::all_of(marker.files, [&](const auto& entry) { return path_exists(path / entry.first); });
+}
+
 bool has_unrecorded_file(const fs::path& path) {
   const std::vector<fs::path> files = list_data_files(path);
   if (files.empty() || !fs::exists(path / kStateName)) return !files.empty();

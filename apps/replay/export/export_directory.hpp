@@ -30,6 +30,7 @@ void check_export_directory(const std::filesystem::path& path, bool allows_expor
 
 // Returns nullopt if the directory has no marker.
 [[nodiscard]] std::optional<std::string> read_export_marker(const std::filesystem::path& path);
+[[nodiscard]] bool has_all_listed_files(const std::filesystem::path& path, const StoredMarker& marker);
 // Whether the directory has a data file whose plan it has not recorded, for any export.
 [[nodiscard]] bool has_unrecorded_file(const std::filesystem::path& path);
 

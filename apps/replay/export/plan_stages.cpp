@@ -28,10 +28,6 @@ FileGrid choose_grid(const ExportOptions& options) {
   return is_of_release_0_4 ? FileGrid() : options.early_export->get_grid();
 }
 
-bool has_all_listed_files(const fs::path& path, const StoredMarker& marker) {
-  return std::ranges::all_of(marker.files, [&](const auto& entry) { return path_exists(path / entry.first); });
-}
-
 // Whether this host has the record of its marker's plan, or else all files of that marker.
 bool can_keep_committed_files(const fs::path& path) {
   const StoredMarker marker = read_stored_marker(path);

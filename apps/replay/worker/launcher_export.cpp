@@ -20,16 +20,30 @@ namespace {
 // The checksums make a marker about this much shorter at most.
 constexpr std::size_t kMaxCompressionRatio = 32;
 
+// Whether `path` has all files of `marker`, although they were written to several directories.
+bool is_gathered(const std::filesystem::path& path, const StoredMarker& marker) {
+  std::set<std::pair<std::string, std::string>> origins;
+  for (const auto& [name, file] : marker.files) origins.emplace(file.host, file.directory);
+  return origins.size() > 1 && has_all_listed_files(path, marker);
+}
+
 // Returns false unless the directory has the agreed marker afterwards.
-bool try_write_marker(const ExportDirectory& directory, const MarkerSummary& agreed) {
+bool try_write_marker(const std::filesystem::path& path, const ExportDirectory& directory,
+                      const MarkerSummary& agreed) {
   const std::optional<std::vector<std::byte>> bytes = decompress_bytes(agreed.compressed_text);
   if (!bytes || bytes->empty()) return false;
   const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
   const StoredMarker marker = parse_marker(text);
+  const StoredMarker earlier = parse_marker(directory.read_marker().value_or(""));
+  if (earlier.plan_id != marker.plan_id && is_gathered(path, earlier) && directory.may_have_gathered_files()) {
+    throw std::runtime_error(
+        fmt::format("it has written other export files while this host had no ranks; {} keeps the earlier export that "
+                    "was gathered there",
+                    path.string()));
+  }
   directory.open_staging_beside_other_files();
   directory.record_plan(marker.plan_id.value(), "");
   // Release 0.4.0 has recorded no plan, and has written some files with other bytes.
-  const StoredMarker earlier = parse_marker(directory.read_marker().value_or(""));
   if (earlier.plan_id) directory.record_plan(*earlier.plan_id, "");
   directory.commit_marker(text, [&](const std::string& name) {
     return !marker.files.contains(name) ||
@@ -90,7 +104,7 @@ void LauncherExport::complete_marker(const MarkerSummary& agreed, const ReplayPr
       if (stored && std::filesystem::remove(marker_path)) directory.sync();
     };
     try {
-      if (!was_moved && std::filesystem::exists(path) && try_write_marker(directory, agreed)) return;
+      if (!was_moved && std::filesystem::exists(path) && try_write_marker(path, directory, agreed)) return;
     } catch (const std::system_error&) {
       remove_stale_marker();
       directory.remove_staging();
@@ -120,6 +134,14 @@ void LauncherExport::access_directory(std::function<void()> access) const {
 }
 
 void LauncherExport::retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const try {
+  // An earlier job's gathered export is whole without this job, and this host's ranks have not changed it.
+  const auto is_kept = std::make_shared<bool>(false);
+  if (!directory_.empty() && progress.marker_count == 0) {
+    access_directory([is_kept, path = directory_] {
+      *is_kept = is_gathered(path, parse_marker(read_export_marker(path).value_or("")));
+    });
+  }
+  if (*is_kept) return;
   agreed.compressed_text.clear();
   complete_marker(agreed, progress);
   if (!progress.has_own_export_directory || progress.audit_id != agreed.get_audit_id()) return;

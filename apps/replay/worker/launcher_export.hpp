@@ -28,7 +28,8 @@ class LauncherExport {
   // Whether the ranks of any launcher have completed the agreed export in this directory. True without --export.
   [[nodiscard]] bool has_receipt(const MarkerSummary& agreed) const;
   // For a host that fails for another reason. It writes no marker, and removes the job's from a directory of its own,
-  // because a marker shows that the host has its closing file. Its errors are only warnings.
+  // because a marker shows that the host has its closing file. An earlier job's gathered export stays. Its errors
+  // are only warnings.
   void retire_stale_files(MarkerSummary agreed, const ReplayProgress& progress) const;
 
  private:

@@ -182,6 +182,11 @@ class ReplayWorker {
     StepLoopOptions options = make_basic_loop_options();
     options.window = config_.window;
     options.output = make_lazy_output_options(config_, rules_->get_source());
+    if (options.output.make_metadata) {
+      options.output.make_metadata = [this, make_metadata = options.output.make_metadata] {
+        return input_handler_.run_guarded(0, make_metadata);
+      };
+    }
     options.commit = config_.is_blocking ? Commit::kBlocking : Commit::kDeferred;
     options.on_start = std::bind_front(&ReplayWorker::on_start, this);
     options.on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); };

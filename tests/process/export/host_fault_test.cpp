@@ -1,6 +1,7 @@
 // A fault of one host's disk or Parquet process, after the last step, costs only that host.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
@@ -191,6 +192,17 @@ TEST_F(ExportHostFault, OneFailedLookUpOfTheOnlyCopyOfATradeFile) {
   expect_whole_export(kHosts);
 }
 
+// The last of these reads are for the manifest's metadata, inside the step loop.
+TEST_F(ExportHostFault, OneFailedReadOfABinaryTradeFile) {
+  for (const int host : kHosts) ASSERT_EQ(run_on_machine("convert trades.csv trades.bin", host).exit_status, 0);
+  for (int index = 0; index < 24 && !HasFailure(); ++index) {
+    remove(get_marker_path());
+    set_fault({2}, {fmt::format("{}@{}", EIO, index), "pread", "trades.bin", "replay-worker"});
+    const std::string words = fmt::format("replay -n 3 --steps 10 --trades trades.bin --output output-{}", index);
+    EXPECT_EQ(run_on_hosts(kHosts, words).exit_status, 0) << index;
+  }
+}
+
 // Opening the output reads the record twice: to see that the run is finished, and for its ranges.
 TEST_F(ExportHostFault, OneFailedReadOfACommitRecord) {
   ASSERT_EQ(run_on_hosts(kHosts, kReplay).exit_status, 0);
@@ -201,6 +213,22 @@ TEST_F(ExportHostFault, OneFailedReadOfACommitRecord) {
   start_records_job();
   EXPECT_EQ(wait_for_hosts(), kHosts);
   expect_whole_export(kHosts);
+}
+
+// The peers start once a third launcher, which has started later with a longer timeout, has given up.
+TEST_F(ExportHostFault, ALauncherWaitsForAFifoInADirectoryAndForOneOfItsTrace) {
+  create_directory(get_path(0, "inbox"));
+  for (const fs::path& path : {get_path(0, "inbox/a.csv"), get_path(1, "trace")})
+    ASSERT_EQ(::mkfifo(path.c_str(), S_IRUSR | S_IWUSR), 0);
+  const std::string words = "replay -n 2 --io-timeout 5s --recover-timeout 5s ";
+  start_command(0, words + "--trades inbox --expect-events 6000");
+  start_command(1, words + "--trades trades.csv --trace trace");
+  set_fault({2}, {"block", "open", "trades.csv"});
+  EXPECT_THAT(run_on_machine("replay -n 1 --io-timeout 6s --trades trades.csv", 2).standard_error,
+              HasSubstr("has blocked for 6s"));
+  Subprocess writer({"env", "-C", get_path(0), "sh", "-c", "cat trades.csv > inbox/a.csv"});
+  Subprocess reader({"env", "-C", get_path(1), "sh", "-c", "cat trace > /dev/null"});
+  for (const int host : {0, 1}) EXPECT_EQ(wait_for_host(host).exit_status, 0) << host;
 }
 
 class HostRestartBeforeTheOutcome : public ExportHostFault {

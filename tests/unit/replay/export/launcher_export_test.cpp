@@ -112,6 +112,27 @@ TEST_F(LauncherWithAgreedMarker, RemovesTheFilesOfRelease04ThatItReplaces) {
   }
 }
 
+TEST_F(LauncherWithAgreedMarker, KeepsAGatheredExportThatItWouldReplace) {
+  const ExportDirectory export_directory(directory.get_path(), agreed.export_id, 1);
+  export_directory.open_staging();
+  export_directory.remove_staging();
+  const std::array names{"part-0000000000000002-00000.csv", "part-0000000000000002-00001.csv"};
+  std::string entries;
+  for (const char* const name : names) {
+    std::ofstream(directory.get_path() / name) << "x";
+    entries += fmt::format(R"({0}{{"name": "{1}", "host": "host of {1}", "directory": "/export", "row_count": 1,
+                               "byte_count": 1, "xxh3": "1", "record_count": 1, "digest": "0"}})",
+                           entries.empty() ? "" : ",", name);
+  }
+  const std::string earlier_marker = fmt::format(R"({{"row_count": 2, "files": [{}]}})", entries);
+  std::ofstream(marker_path) << earlier_marker;
+  EXPECT_THAT([&] { LauncherExport(config).complete_marker(agreed, monitor.get_progress()); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("keeps the earlier export")));
+  LauncherExport(config).retire_stale_files(agreed, monitor.get_progress());
+  EXPECT_EQ(test::read_file(marker_path), earlier_marker);
+  for (const char* const name : names) EXPECT_TRUE(exists(directory.get_path() / name)) << name;
+}
+
 // An earlier job has published the listed file here.
 class LauncherWithPublishedFile : public LauncherWithAgreedMarker {
  protected:
