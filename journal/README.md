@@ -67,6 +67,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Measurements of version 0.2.0 on one machine](decisions/performance-0.2.0.md)
 - [Message patterns and transports on real machines](decisions/network-patterns.md)
 - [MPI: Fortran, nonblocking calls and progress](decisions/mpi-progress.md)
+- [One deadline for all file operations, and one scope for all errors](decisions/deadlines-and-error-scopes.md)
 - [One exact join for cancellations, corrections and repetitions](decisions/exact-key-join.md)
 - [One executor, run by the last rank of each core](decisions/lanes-and-leaders.md)
 - [One generator for each pattern, over rank ranges](decisions/plan-generators.md)
@@ -92,6 +93,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Recomputing lost output on all hosts](decisions/background-repair.md)
 - [Recomputing the output of a lost disk](decisions/lost-output.md)
 - [Records as differences within one extent](decisions/record-deltas.md)
+- [Relays and tolerances for 500 and 1,000 hosts](decisions/relays-and-tolerances.md)
+- [Repairing lost events within a job](decisions/repairing-events.md)
 - [Replacing lost copies of shards](decisions/replacing-shard-copies.md)
 - [Retransmission](decisions/retransmission.md)
 - [Several loops in one program](decisions/loop-sequences.md)
@@ -124,8 +127,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The conversion's CPU time, pages and stages](decisions/conversion-cpu-time.md)
 - [The end of a job is decided without I/O](decisions/one-owner-of-termination.md)
 - [The exact affine operator](decisions/affine-operator.md)
-- [The export runs beside the steps](decisions/export-beside-the-steps.md)
 - [The export](decisions/export.md)
+- [The export runs beside the steps](decisions/export-beside-the-steps.md)
 - [The first version](decisions/baseline.md)
 - [The history check](decisions/history-check.md)
 - [The interfaces that storage, input and the loop share](decisions/shared-interfaces.md)
@@ -187,7 +190,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A batch's input aliased the view of an earlier prefix](bugs/calls/batch-input-aliased-a-view.md)
 - [A cached plan hid unequal shapes and dtypes](bugs/calls/unequal-shapes-after-cached-plan.md)
 - [A call returns after its timeout if the rank gets no core](bugs/calls/late-return-without-a-core.md)
-- [A call times out after the whole job was suspended (open)](bugs/calls/suspended-job-times-out.md)
+- [A call times out after the whole job was suspended](bugs/calls/suspended-job-times-out.md)
 - [A failed `create_subgroup` named a rank that had made the call](bugs/calls/departure-names-a-caller.md)
 - [A grouped scan read its initial value twice](bugs/calls/grouped-initial-value.md)
 - [A hidden mismatch, and a commit without a quorum](bugs/calls/second-faults.md)
@@ -217,7 +220,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Misaligned operands in slices](bugs/calls/misaligned-slices.md)
 - [Mistakes in the use of the C++ API](bugs/calls/api-misuse.md)
 - [One rank's exception became a mismatch](bugs/calls/exception-with-a-deferred-request.md)
-- [One rank's next `connect()` fails the others' `split` (open)](bugs/calls/reconnect-fails-a-split.md)
+- [One rank's next `connect()` fails the others' `split`](bugs/calls/reconnect-fails-a-split.md)
 - [run_with_recovery returned a subgroup's error on its ranks alone](bugs/calls/subgroup-error-not-agreed.md)
 - [The barrier at the end of run_with_recovery can fail](bugs/calls/barrier-of-run-with-recovery.md)
 - [The manual omitted that a request keeps its communicator open](bugs/calls/close-with-an-undestroyed-request.md)
@@ -232,14 +235,19 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 ### Data sets
 
 - [Calls that were taken for each other](bugs/data-sets/identity-of-a-call.md)
+- [Closed and replaced sets were known only by their handles](bugs/data-sets/sets-that-no-handle-named.md)
 - [Damaged cells counted as copies](bugs/data-sets/damaged-copies.md)
+- [One host's disk hung or failed all hosts in a stage](bugs/data-sets/one-hosts-fault-in-a-stage.md)
 - [Readers repeated their work (S4, S6, M1)](bugs/data-sets/readers-repeated-their-work.md)
 - [Removals that took another call's set](bugs/data-sets/removal-by-key.md)
 - [The data sets of late and absent hosts](bugs/data-sets/sets-of-late-and-absent-hosts.md)
+- [The job could not reach the data of a running host without ranks](bugs/data-sets/data-of-hosts-without-ranks.md)
 - [What a conversion replaced, removed or adopted](bugs/data-sets/directories-of-a-conversion.md)
 
 ### Limits
 
+- [A host got more ranks than its limits allow](bugs/limits/ranks-beyond-a-hosts-limits.md)
+- [A large job halted for a rebalancing, and then dropped it](bugs/limits/abandoned-rebalancing.md)
 - [The job's own load evicted healthy hosts (M2, S11)](bugs/limits/evictions-under-the-jobs-own-load.md)
 
 ### Trade files
@@ -272,6 +280,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A reversal with a negative debit was a second purchase](bugs/input/negative-debit.md)
 - [A rolling conversion refused a trade that was booked again](bugs/input/rebooking-in-a-rolling-conversion.md)
 - [A second test of the trade reader](bugs/input/second-test-of-the-reader.md)
+- [A slow host without ranks went uncompared](bugs/input/slow-spare-went-uncompared.md)
 - [A small amount counted as a charge under any name](bugs/input/small-amount-as-charge.md)
 - [A split's ratio was hidden by words or taken as a date](bugs/input/ratio-among-words.md)
 - [A split, dividend or financing event was applied twice](bugs/input/repeated-book-events.md)
@@ -281,9 +290,11 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A trade counted twice under another spelling of its identifier](bugs/input/spellings-of-an-identifier.md)
 - [A trade date after the first rows was not checked](bugs/input/late-trade-date.md)
 - [A trade with two identifiers was known by only one](bugs/input/trade-with-two-identifiers.md)
+- [After the upgrade from 0.4.0, a reversal could cross a split or apply twice](bugs/input/upgrade-lost-the-time-of-a-split.md)
 - [All rows of a frequent key went to one task](bugs/input/frequent-key.md)
 - [Ambiguous trade files](bugs/input/ambiguous-files.md)
 - [Amendments whose values were not compared](bugs/input/values-of-amendments.md)
+- [An amendment's effect depended on a filter, or on the division into files and nights](bugs/input/amendments-depended-on-the-division.md)
 - [An identifier in another letter case counted twice if both files mixed cases](bugs/input/identifier-case-in-mixed-files.md)
 - [An independent check of the column converter and of Parquet input](bugs/input/check-of-the-fast-paths-and-parquet.md)
 - [An independent check of the trade reader](bugs/input/independent-check.md)
@@ -296,6 +307,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Comment and footer rules dropped trades (I3)](bugs/input/comments-dropped-trades.md)
 - [Comments and subtotals were data, and an accounting zero was none](bugs/input/comments-subtotals-and-accounting-zeros.md)
 - [Comparing identifiers took too much space](bugs/input/space-for-comparing-identifiers.md)
+- [Conversions whose time or memory grew faster than their input](bugs/input/conversions-that-grew-too-fast.md)
 - [Currencies, accounts and symbols that were compared only within one spelling](bugs/input/currencies-and-owners.md)
 - [Days with 17-digit times were refused as overlapping](bugs/input/seventeen-digit-times.md)
 - [Dropped rows, opening files and damaged input](bugs/input/truncated-and-dropped-input.md)
@@ -325,6 +337,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Statements in which a row is not one trade](bugs/input/broker-statements.md)
 - [The amount of an event without a quantity was not compared](bugs/input/amount-of-a-position.md)
 - [The files of unfinished writers were replayed (I6, I12)](bugs/input/unfinished-writers-were-replayed.md)
+- [The first night after the upgrade could apply the previous one twice](bugs/input/upgrade-applied-a-night-twice.md)
+- [The join's memory of one trade's corrections](bugs/input/history-of-a-trades-corrections.md)
 - [The merge and the join held whole groups of rows](bugs/input/groups-held-in-memory.md)
 - [The new checks of successive nights refused right input, and missed repetitions](bugs/input/gaps-in-the-checks-of-successive-nights.md)
 - [The row table grew with the rows](bugs/input/unbounded-row-table.md)
@@ -360,15 +374,16 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The step loop did not check a false `is_exact`](bugs/loop/loop-false-exactness.md)
 - [The step loop reused parameters that it had not checked](bugs/loop/loop-stale-parameters.md)
 - [The step loop trusted an exact operator's identity](bugs/loop/loop-placeholder-identity.md)
-- [The unused bytes of a union refuse a resume (open)](bugs/loop/union-in-the-initial-carry.md)
+- [The unused bytes of a union refuse a resume (a limit)](bugs/loop/union-in-the-initial-carry.md)
 - [Uniform Python parameters were compared only by their pickled bytes](bugs/loop/python-parameters-compared-by-bytes.md)
 
 ### Membership
 
 - [A backup of hard links kept its votes](bugs/membership/hard-linked-state-backup.md)
 - [A drain prevented the eviction of a failed disk](bugs/membership/drain-prevented-an-eviction.md)
-- [A drain removed the last copy of a shard, with shares for other hosts](bugs/membership/drain-with-other-shares.md)
 - [A drain removed the last copy of a shard](bugs/membership/drain-of-the-last-copy.md)
+- [A drain removed the last copy of a shard, with shares for other hosts](bugs/membership/drain-with-other-shares.md)
+- [A drain that had to stop the job repeated recoveries instead](bugs/membership/stop-was-forgotten-in-each-recovery.md)
 - [A drain that no majority acknowledged ended the replay on all hosts](bugs/membership/unacknowledged-drain-stopped-the-job.md)
 - [A drained host exited before its subgroup had agreed on the failure](bugs/membership/vote-of-a-drained-host.md)
 - [A draining spare with the last copy left during a takeover](bugs/membership/draining-spare-leaves-during-a-takeover.md)
@@ -381,6 +396,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A job resumed after a majority without state had run a second one](bugs/membership/second-job-after-a-majority-lost-its-state.md)
 - [A job waited for a host that it had quarantined](bugs/membership/job-waited-for-its-own-quarantine.md)
 - [A job with a start timeout never started if node 0 spelled its address differently](bugs/membership/witnesses-refused-node-zero.md)
+- [A late node 0 did not learn that the settings differ](bugs/membership/late-node-zero-misses-unequal-settings.md)
 - [A launcher waited forever for a state directory that blocked at its start](bugs/membership/blocked-state-directory.md)
 - [A link that drops most datagrams passed the probes](bugs/membership/lossy-link.md)
 - [A link that worked in one direction failed a complete job](bugs/membership/one-way-link-to-the-coordinator.md)
@@ -399,10 +415,9 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Each subgroup that followed a spare left a sealed voter](bugs/membership/sealed-voter-leak.md)
 - [Five healthy hosts were quarantined once: not reproduced](bugs/membership/healthy-hosts-quarantined.md)
 - [Metrics of a restarted agent and of a spare](bugs/membership/metrics-of-restarted-and-spare-hosts.md)
+- [New launchers waited for an earlier job that started without a host](bugs/membership/wait-for-a-job-that-started-without-a-host.md)
 - [Open: a host that missed the upgrade blocks a job at another rendezvous](bugs/membership/earlier-state-file-and-another-rendezvous.md)
-- [Open: a late node 0 does not learn that the settings differ](bugs/membership/late-node-zero-misses-unequal-settings.md)
 - [Open: a replaced host loses its vote if its agent restarts before a store](bugs/membership/displaced-voter-changes-its-identifier.md)
-- [Open: new launchers wait for an earlier job that started without a host](bugs/membership/wait-for-a-job-that-started-without-a-host.md)
 - [Partly open: one host's resource limit fails the job at a takeover](bugs/membership/resource-limit-at-a-takeover.md)
 - [Rebooted hosts discarded a job that a spare still ran](bugs/membership/reboot-discarded-a-running-job.md)
 - [The metrics server read a rank's request, and no job formed](bugs/membership/restart-hang.md)
@@ -410,6 +425,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### The MPI library
 
+- [`mlockall` populated the sparse shared memory](bugs/mpi/mlockall-populated-shared-memory.md)
+- [`mlockall` through libc's handle bypasses the MPI library](bugs/mpi/mlockall-through-libc-handle.md)
 - [A communicator from `MPI_Comm_create_group` scanned in its parent's order](bugs/mpi/group-communicator-scanned-in-its-parents-order.md)
 - [A hook of `mremap` unmapped the program](bugs/mpi/mremap-hook-unmapped-the-program.md)
 - [A late rank in MPI_Init was reported as a firewall problem](bugs/mpi/late-rank-got-firewall-advice.md)
@@ -420,10 +437,9 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Blocked data ports were reported as an interrupt](bugs/mpi/mpi-connect-timeout-of-another-rank.md)
 - [Each communicator above the budget was attached and discarded](bugs/mpi/address-budget-repeated-attachments.md)
 - [Free attachments took a program's address space](bugs/mpi/mpi-address-space.md)
+- [Hundreds of first nonblocking calls exceeded `ulimit -n`](bugs/mpi/descriptors-of-simultaneous-attachments.md)
 - [Independent check of the MPI library](bugs/mpi/independent-check.md)
 - [Jobs of mpiexec were merged, or split into jobs of one rank](bugs/mpi/unidentified-mpiexec-jobs.md)
-- [`mlockall` populated the sparse shared memory](bugs/mpi/mlockall-populated-shared-memory.md)
-- [`mlockall` through libc's handle bypasses the MPI library](bugs/mpi/mlockall-through-libc-handle.md)
 - [MPI did not know the communicator or the waiter of a nonblocking call](bugs/mpi/request-without-a-communicator.md)
 - [MPI ranks took different routes for one call](bugs/mpi/mpi-route-divergence.md)
 - [MPI: invalid arguments, sparse datatypes and finalization](bugs/mpi/mpi-argument-errors.md)
@@ -442,6 +458,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### The network
 
+- [A failed allocation in a request server ended the process](bugs/network/allocation-in-the-acceptor.md)
 - [A late rank gave `kNoQuorum` on slow links](bugs/network/late-report-on-slow-links.md)
 - [A lost host gives `kNoQuorum` on slow links (open)](bugs/network/lost-host-on-slow-links.md)
 - [A partition that ends shortly before the deadline times a call out (open)](bugs/network/partition-that-ends-near-the-deadline.md)
@@ -483,22 +500,30 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [An independent check of the whole night](bugs/night/independent-check.md)
 - [An option without a value, and files that `--closing` replaced](bugs/night/missing-option-values-and-closing-files.md)
 - [Copies of a trade file were compared only as a side effect of parsing](bugs/night/copies-were-compared-only-while-parsing.md)
+- [Damaged or foreign derived data failed jobs and their resumes](bugs/night/derived-data-blocked-resumes.md)
+- [Exports of earlier releases needed one particular host](bugs/night/exports-of-earlier-releases-on-local-disks.md)
 - [Exports of late hosts, and of release 0.4.0](bugs/night/exports-of-late-hosts-and-of-release-0-4.md)
+- [Faults that a tester found at the end of a night](bugs/night/faults-that-a-tester-found-at-the-end-of-a-night.md)
 - [Five leads that the second set of testers had left](bugs/night/leads-of-the-second-testers.md)
 - [Formatting the result of many books exceeded the timeout](bugs/night/formatting-many-books-timed-out.md)
+- [Hosts with equal events closed with different books](bugs/night/closing-books-differed-between-hosts.md)
 - [One full disk failed the night](bugs/night/one-full-disk-failed-the-night.md)
+- [One host's fault after the last step failed the night](bugs/night/one-hosts-fault-after-the-last-step.md)
 - [One host's lost input directory failed the job](bugs/night/lost-shard-manifest.md)
 - [Repeating a replay without --resume printed three errors](bugs/night/repeated-replay-printed-three-errors.md)
 - [The agreement on a converted input was too weak and too strict](bugs/night/agreement-on-a-converted-input.md)
 - [The export removed files by their prefix, and trusted copied identifiers](bugs/night/export-removed-files-by-their-prefix.md)
 - [The fees of stored events depended on the ranks of the replay that wrote them](bugs/night/default-steps-of-stored-events.md)
 - [The replay's exit status was decided locally](bugs/night/replay-outcome.md)
+- [The runbook's check reported damage on a host that had succeeded](bugs/night/check-of-an-unused-directory.md)
 - [The runbook's list omitted trade files that are symbolic links](bugs/night/runbook-list-omitted-links.md)
+- [The Slurm recipe hung, failed without a requeue, or requeued a healthy attempt](bugs/night/slurm-attempts-without-an-outcome.md)
 - [Three ordinary faults defeated the Slurm and systemd recipes](bugs/night/slurm-and-systemd-recipes.md)
 - [Two needless failures at the limits of a book's 128 bits](bugs/night/books-at-their-range-limits.md)
 
 ### Positions
 
+- [`run_with_recovery` had mixed outcomes, no bound, and needless mismatches (H5, H2, H4)](bugs/positions/outcome-of-run-with-recovery.md)
 - [A call after the last loop no longer survived a partition](bugs/positions/end-of-a-loop.md)
 - [A carry that was not hashed let a restarted rank mix two days on a subgroup](bugs/positions/unhashed-carry-mixed-two-days.md)
 - [A connection without calls hid a restart](bugs/positions/connection-without-calls-hid-a-restart.md)
@@ -520,7 +545,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Open: the handover of loop records needs direct links to a majority](bugs/positions/handover-needs-direct-links.md)
 - [Ranks that left an epoch by themselves compared equal (H8, H9, and the skipped first call)](bugs/positions/recovery-requests-mixed-steps.md)
 - [Restarted subgroups were not checked after connect()](bugs/positions/no-subgroup-check-after-connect.md)
-- [`run_with_recovery` had mixed outcomes, no bound, and needless mismatches (H5, H2, H4)](bugs/positions/outcome-of-run-with-recovery.md)
 - [Subgroup loops were compared by their identities alone](bugs/positions/subgroup-loops-compared-by-identity.md)
 - [Subgroups mixed the days of different initial states](bugs/positions/initial-state.md)
 - [The check of restarted subgroups overwrote a batch's view](bugs/positions/subgroup-check-overwrote-a-view.md)
@@ -538,6 +562,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A detached program without the launcher's variables was a job of one rank](bugs/processes/detached-program-without-environment.md)
 - [A forked child hid the death of its rank](bugs/processes/forked-child-hides-exit.md)
 - [A forked child kept a closed connection open](bugs/processes/forked-child-kept-the-connection.md)
+- [A killed launcher failed the job on all hosts](bugs/processes/rank-that-outlives-its-launcher.md)
 - [A later connect() collided with an earlier communicator's ports](bugs/processes/rendezvous-port-taken-by-endpoint.md)
 - [A later connect() took the port of an open communicator](bugs/processes/open-communicator-port.md)
 - [A launcher ignored SIGINT and SIGTERM while its state directory blocked](bugs/processes/signals-while-the-state-directory-blocks.md)
@@ -566,6 +591,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Processes that a disk blocks in the kernel](bugs/processes/blocked-processes.md)
 - [Replacing the installed command failed a running replay](bugs/processes/replaced-command.md)
 - [Runs, retries and exit statuses](bugs/processes/runs-and-exit-statuses.md)
+- [Some shared mappings were not excluded from core dumps](bugs/processes/mappings-in-core-dumps.md)
 - [The agent misjudged which runs of a script had finished](bugs/processes/finished-runs-and-failed-calls.md)
 - [The kill of one launcher failed the job on all hosts](bugs/processes/orphaned-rank.md)
 - [The Kubernetes and systemd recipes gave up on faults that the replay survives](bugs/processes/scheduler-recipes.md)
@@ -574,6 +600,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### Python
 
+- [`fold` got an unequal copy of a parameter that is compared by identity](bugs/python/python-identity-parameters.md)
+- [`sys.exit()` in a mispredicted fold ended the job](bugs/python/python-exit-in-a-speculated-step.md)
 - [A call overwrote the fields outside a NumPy view](bugs/python/python-multi-field-view.md)
 - [A dictionary whose order differs between ranks fails a Python loop (open)](bugs/python/python-dictionary-order.md)
 - [A loop misjudged where an exception came from (a case of C13, and two known issues)](bugs/python/arrival-of-a-signal.md)
@@ -585,10 +613,8 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A step loop discarded a signal handler's exception](bugs/python/python-exceptions-of-signal-handlers.md)
 - [An exception about a file name lost its text](bugs/python/python-exception-with-a-surrogate.md)
 - [Every Python loop counted as named](bugs/python/python-loops-counted-as-named.md)
-- [`fold` got an unequal copy of a parameter that is compared by identity](bugs/python/python-identity-parameters.md)
 - [Padded records inside a payload field were refused as an output](bugs/python/python-records-in-a-payload-field.md)
 - [Stages in C and Python lost requests, interrupts and disk errors (C4, C6, C12)](bugs/python/stages-in-c-and-python.md)
-- [`sys.exit()` in a mispredicted fold ended the job](bugs/python/python-exit-in-a-speculated-step.md)
 - [The loop evaluated a cached property that the program never read](bugs/python/python-unread-cached-property.md)
 - [The NumPy example read corrupt records](bugs/python/numpy-example-corrupt-copy.md)
 - [The Python package dropped parts of an array's meaning (C3, C5, C13)](bugs/python/arrays-lost-their-meaning.md)
@@ -597,6 +623,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 ### Storage
 
 - ["Saved" passed output that was missing](bugs/storage/saved-over-a-gap.md)
+- [`records --check` could not confirm that a run is complete](bugs/storage/unfinished-run-passes-check.md)
 - [A copy counted although the disk had reported its loss](bugs/storage/copies-that-were-not-durable.md)
 - [A deeply nested manifest crashed its readers](bugs/storage/nested-manifest.md)
 - [A directory of another run counted for this one](bugs/storage/directory-of-another-run.md)
@@ -607,7 +634,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A drain misjudged a disk with shards](bugs/storage/drain-misjudges-a-shard-disk.md)
 - [A drain relied on what the ranks remembered](bugs/storage/drain-relied-on-the-ranks-memory.md)
 - [A drain stopped the job although a host without ranks had the copies](bugs/storage/drain-beside-a-returned-host.md)
-- [A refused drain exited with 1 and no message](bugs/storage/refused-drain-without-a-message.md)
 - [A drain took the only copy of the input](bugs/storage/drain-took-the-only-copy.md)
 - [A file for each of a million partitions](bugs/storage/a-file-for-each-partition.md)
 - [A job completed without a finished loop's output if no recovery followed the fault](bugs/storage/output-lost-without-a-recovery.md)
@@ -620,6 +646,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A reader could take an outdated size for a part file's end](bugs/storage/cached-size-of-a-part-file.md)
 - [A reader returned another partition's block](bugs/storage/misdirected-block.md)
 - [A recomputer that blocks](bugs/storage/blocked-recomputer.md)
+- [A refused drain exited with 1 and no message](bugs/storage/refused-drain-without-a-message.md)
 - [A repair used the state logs of the other step division](bugs/storage/state-logs-of-another-division.md)
 - [A replay exited with 0 after it had lost output during --verify](bugs/storage/output-lost-during-verify.md)
 - [A test assumed that no directory has all output](bugs/storage/third-copy-in-a-stop.md)
@@ -635,13 +662,12 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Manifests of a concurrent job, and of release 0.4.0](bugs/storage/manifests-of-other-jobs-and-releases.md)
 - [One file without read permission failed a reader that had another copy](bugs/storage/unreadable-copy.md)
 - [One hung disk failed the whole replay](bugs/storage/hung-disk-failed-the-replay.md)
+- [One replay got two run ids after an upgrade](bugs/storage/two-run-ids-after-an-upgrade.md)
 - [Only one host reported a replaced disk](bugs/storage/replaced-disk-on-one-host.md)
-- [Open: one replay gets two run ids after an upgrade](bugs/storage/two-run-ids-after-an-upgrade.md)
 - [Output that was whole only in the page cache](bugs/storage/output-on-the-device.md)
 - [Races in the model of storage faults](bugs/storage/races-in-the-fault-model.md)
 - [Readers of one run got different metadata](bugs/storage/metadata-of-a-resume.md)
 - [Readers omitted what a later job had stored](bugs/storage/outdated-commit-record.md)
-- [`records --check` could not confirm that a run is complete](bugs/storage/unfinished-run-passes-check.md)
 - [Release 0.3 misread a run that a later release had continued](bugs/storage/rollback-after-a-resume.md)
 - [Ten timeouts ended a repair that was making progress](bugs/storage/timeouts-during-a-repair.md)
 - [The broadcast of a state log timed out in every epoch](bugs/storage/state-log-on-a-slow-link.md)
@@ -654,9 +680,18 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 ### The end of a job
 
 - ["rank 1865 exited with status 0" after a result: not reproduced](bugs/termination/exit-message-after-resume.md)
+- [`rankscan stop` ended at a first address that was in no job](bugs/termination/stop-with-several-addresses.md)
+- [`rankscan stop` exited with 0, and the job ran on](bugs/termination/unconfirmed-stop.md)
+- [`rankscan stop` exited with 1 although it had stopped all waiting hosts](bugs/termination/stop-of-many-waiting-hosts.md)
+- [`rankscan stop` failed the job after a finished host had rebooted](bugs/termination/stop-after-the-reboot-of-a-finished-host.md)
+- [`rankscan stop` reported success although a listed host had not answered](bugs/termination/stop-with-a-silent-address.md)
 - [A declaration was lost when its hosts rebooted](bugs/termination/declaration-lost-in-a-reboot.md)
 - [A disk that failed in a stop cost the checkpoint](bugs/termination/failed-disk-in-a-stop.md)
 - [A host that has missed an outcome can prevent a later start](bugs/termination/forgotten-outcome.md)
+- [A host that returned without its files exited with 0](bugs/termination/host-that-returns-without-its-files.md)
+- [A host that started as its job ended waited for five minutes (R5, J21)](bugs/termination/late-host.md)
+- [A host that was cut off logged the job's encoded result as an error](bugs/termination/encoded-result-in-an-error.md)
+- [A launcher's last line did not follow from the outcome](bugs/termination/last-line-of-a-launcher.md)
 - [A rebooted finished host exited after 5 s without a poll](bugs/termination/rebooted-finished-host-in-a-partition.md)
 - [A slow `on_finish` failed a complete job](bugs/termination/slow-on-finish.md)
 - [A stop called steps saved that no reader could read](bugs/termination/stop-called-a-snapshot-saved.md)
@@ -666,11 +701,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A stop saved no checkpoint if a spare took over during it](bugs/termination/stop-with-a-spare.md)
 - [An independent check of the job's termination](bugs/termination/independent-check.md)
 - [Faults and signals at the end of a job](bugs/termination/faults-at-the-end-of-a-job.md)
-- [`rankscan stop` ended at a first address that was in no job](bugs/termination/stop-with-several-addresses.md)
-- [`rankscan stop` exited with 0, and the job ran on](bugs/termination/unconfirmed-stop.md)
-- [`rankscan stop` exited with 1 although it had stopped all waiting hosts](bugs/termination/stop-of-many-waiting-hosts.md)
-- [`rankscan stop` failed the job after a finished host had rebooted](bugs/termination/stop-after-the-reboot-of-a-finished-host.md)
-- [`rankscan stop` reported success although a listed host had not answered](bugs/termination/stop-with-a-silent-address.md)
 - [Statuses that a host could not know](bugs/termination/statuses-that-a-host-could-not-know.md)
 - [The reboot of a finished host failed the job](bugs/termination/reboot-of-a-finished-host.md)
 - [The status was that of a rank whose `recover()` on a subgroup had failed](bugs/termination/root-cause-after-a-failed-subgroup-recovery.md)
@@ -678,6 +708,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### Tests
 
+- [](bugs/tests/open-bugs.md)
 - [A drain test raced with the start of its spare](bugs/tests/late-spare-in-a-drain-test.md)
 - [A shard test started another job before its port was free](bugs/tests/other-job-started-before-the-port-was-free.md)
 - [Checks that had become weaker](bugs/tests/weakened-checks.md)
@@ -689,6 +720,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Four tests were near their timeouts on loaded cores](bugs/tests/tests-near-their-timeouts.md)
 - [Races and blind spots in the tests of the fixes after 0.4.0](bugs/tests/races-in-the-tests-of-the-fixes.md)
 - [Short margins and unobserved events in the tests of launchers, memberships and histories](bugs/tests/short-margins-in-the-cluster-tests.md)
+- [The campaign of nights avoided or excused faults at a job's end](bugs/tests/exemptions-of-the-campaign.md)
 - [The night's checkers excused four kinds of defect](bugs/tests/exemptions-of-the-night-checkers.md)
-- [The open bugs, and the tests that are expected to fail](bugs/tests/open-bugs.md)
 - [Yields beside busy processes made jobs 100 times slower](bugs/tests/yields-beside-busy-processes.md)
