@@ -10,6 +10,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 ## Decisions
 
 - [A core for each rank: slice the vector instead of the ranks](decisions/sliced-lanes.md)
+- [A fault at every file operation of a night](decisions/sweep-of-disk-faults.md)
 - [A host that is added during a job](decisions/added-hosts.md)
 - [A host that is lost after the loop's last barrier](decisions/loss-after-the-last-barrier.md)
 - [A loop is entered, re-entered and committed in few calls](decisions/loop-entry.md)
@@ -708,7 +709,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### Tests
 
-- [](bugs/tests/open-bugs.md)
 - [A drain test raced with the start of its spare](bugs/tests/late-spare-in-a-drain-test.md)
 - [A shard test started another job before its port was free](bugs/tests/other-job-started-before-the-port-was-free.md)
 - [Checks that had become weaker](bugs/tests/weakened-checks.md)
@@ -722,4 +722,5 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Short margins and unobserved events in the tests of launchers, memberships and histories](bugs/tests/short-margins-in-the-cluster-tests.md)
 - [The campaign of nights avoided or excused faults at a job's end](bugs/tests/exemptions-of-the-campaign.md)
 - [The night's checkers excused four kinds of defect](bugs/tests/exemptions-of-the-night-checkers.md)
+- [The open bugs, and the tests that are expected to fail](bugs/tests/open-bugs.md)
 - [Yields beside busy processes made jobs 100 times slower](bugs/tests/yields-beside-busy-processes.md)
