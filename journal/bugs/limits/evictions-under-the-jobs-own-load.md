@@ -50,6 +50,7 @@ that much later: by 9 s on 500 hosts.
 [night on 250 to 1,000 hosts](../../decisions/relays-and-tolerances.md) evicted a host. None had a host that was slowed on purpose.
 
 ## What remains
+On 64 machines, [a link of 30 Mbit/s was named as slow but not evicted](../../decisions/relays-and-tolerances.md#the-question-for-64-machines).
 The steps still judge round trips by the peers' idle time and the loop's measured rate, without the bytes of the output's copies.
 Other programs' load is still a fault: 300 emulated hosts on cores that other work filled (a load average of 185 on 32) had 7 recoveries, after silences of
 0.4 to 2 s.
