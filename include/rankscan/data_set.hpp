@@ -47,6 +47,8 @@ struct DataSetOptions : TaskOptions {
   bool replaces_other_set = false;
   std::string metadata{};                                          // Opaque to the library.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);  // As in OutputOptions.
+  // If the job has lost machines, the set is committed with a warning on as few as this many. 0 is copy_count.
+  int min_copy_count = 0;
 };
 
 // Collects the output of one task. A cell is the concatenation of what the tasks have appended to it, in task order.

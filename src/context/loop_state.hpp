@@ -49,15 +49,15 @@ struct ConnectionHistory {
 struct LoopState {
   // What tells the data that a loop or a stage stores from that of any other call of this job: the communicator's
   // members, the position and `name`. It is equal for a call and its repetition after a restart.
-  [[nodiscard]] std::uint64_t allocate_call_key(std::string_view name) const {
+  [[nodiscard]] CallKey allocate_call_key(std::string_view name) const {
     if (marked_calls && !history->directory_keys->is_in_scope())
       return marked_calls->keys.allocate_key(marked_calls->subgroup_key, name);
-    return history->directory_keys->allocate_key(member_hash, name);
+    return history->directory_keys->allocate_key({member_hash, member_hash}, name);
   }
 
   // The calls of a subgroup that has marks of its own.
   struct MarkedCalls {
-    std::uint64_t subgroup_key = 0;  // It differs from that of an earlier subgroup with the same members.
+    CallKey subgroup_key{};  // It differs from that of an earlier subgroup with the same members.
     DirectoryKeys keys{};
   };
 
@@ -66,7 +66,7 @@ struct LoopState {
   std::shared_ptr<MarkedCalls> marked_calls{};
   bool is_subgroup = false;
   bool is_in_loop = false;
-  std::uint64_t loop_key = 0;  // The call key of the latest outermost loop or stage.
+  CallKey loop_key{};  // The call key of the latest outermost loop or stage.
   // Collective, and set during on_finish. A stage in that callback calls it before the recovery for a drain, so that
   // the loop copies what the draining hosts store.
   std::function<void()> copy_draining_output{};

@@ -74,7 +74,7 @@ std::uint64_t allocate_directory_key(Communicator& communicator, const OutputOpt
         "output.identity, or use marks",
         output.directory.native()));
   }
-  return state.allocate_call_key(output.directory.native());
+  return state.allocate_call_key(output.directory.native()).select_value(!output.identity.empty());
 }
 
 class LoopRunner {

@@ -73,6 +73,13 @@ void inherit_replaced_origins(std::span<const std::uint64_t> inherited_ids, std:
   }
 }
 
+// True if a later call has replaced the set of the call `origin_id`. A repetition of that call replaces the later set,
+// beside which its own would be obsolete. The program then repeats the later call too.
+bool has_replaced_call(const RecordSummary& summary, std::uint64_t origin_id) {
+  return have_same_writer(summary.origin_id, origin_id) &&
+         std::ranges::count(summary.replaced_origin_ids, origin_id) != 0;
+}
+
 }  // namespace
 
 struct SetBuilder::DirectoryReport {
@@ -104,7 +111,8 @@ struct SetBuilder::SharingReport {
 
 SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
                        std::function<void(DataSetWriter&)> write_task, DataSetOptions options,
-                       std::shared_ptr<TaskLog> log, std::uint64_t origin_id)
+                       std::shared_ptr<TaskLog> log, std::uint64_t origin_id,
+                       std::function<bool(std::uint64_t)> may_be_later_call)
     : state_(state),
       definition_(std::move(definition)),
       tasks_(tasks.begin(), tasks.end()),
@@ -112,6 +120,7 @@ SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definiti
       options_(std::move(options)),
       log_(std::move(log)),
       own_origin_id_(origin_id),
+      may_be_later_call_(std::move(may_be_later_call)),
       runner_(tasks_, options_, std::bind_front(&SetBuilder::run_task, this), *log_, true) {}
 
 std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
@@ -175,6 +184,15 @@ std::vector<Result> SetBuilder::gather_job_results(const input::LeaderContext& c
   return context.group.gather_values(run_job(context, std::move(job), std::move(skipped_result)));
 }
 
+// The program repeats its earlier calls once all ranks have restarted, or have returned to a mark or a stage.
+bool SetBuilder::is_from_later_call(const input::LeaderContext& context, const RecordSummary& summary,
+                                    std::uint64_t origin_id) const {
+  if (!have_same_writer(summary.origin_id, origin_id)) return false;
+  if (!context.layout->is_subgroup && summary.status == input::SetStatus::kUnknown) return true;
+  return std::ranges::all_of(context.group.gather_values(HostFlag{may_be_later_call_(summary.origin_id)}),
+                             &HostFlag::is_set);
+}
+
 void SetBuilder::examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
                                  std::span<const input::SetRecord> own_records, bool is_new) {
   const std::uint64_t key = state_.get_options().key;
@@ -198,11 +216,7 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
   const auto is_resumable = [&](const RecordSummary& summary) {
     return summary.key == key && is_resumed && !definition_.identity.empty() && !is_obsolete(summary, summaries);
   };
-  // Once all ranks have restarted, the program repeats its earlier calls.
-  const auto is_from_later_call = [&](const RecordSummary& summary) {
-    return !context.layout->is_subgroup && summary.status == input::SetStatus::kUnknown &&
-           have_same_writer(summary.origin_id, first_report.own_origin_id);
-  };
+  const bool is_first_commit = !is_committed_;  // Otherwise it may be a recomputation, which repeats no call.
   const std::string path = options_.directory;
   std::shared_ptr<const input::SetRecord> record = select_record(context, path, summaries, own_records, is_own);
   if (!record) record = select_record(context, path, summaries, own_records, is_resumable);
@@ -223,11 +237,13 @@ void SetBuilder::examine_records(const input::LeaderContext& context, std::span<
     for (const RecordSummary& summary : summaries[host]) {
       if (summary.origin_id == origin_id || is_resumable(summary)) continue;
       if (!protected_ids.contains(summary.origin_id) || summary.status == input::SetStatus::kRemoved ||
-          (summary.key == key && is_resumed)) {
+          (summary.key == key && is_resumed) ||
+          (is_first_commit && has_replaced_call(summary, first_report.origin_id))) {
         replaced_ids.insert(summary.origin_id);
         std::ranges::copy(summary.replaced_origin_ids, std::back_inserter(inherited_ids));
         replaces_own_key = replaces_own_key || summary.key == key;
-      } else if (is_new && !record && !is_obsolete(summary, summaries) && !is_from_later_call(summary)) {
+      } else if (is_new && !record && !is_obsolete(summary, summaries) &&
+                 !is_from_later_call(context, summary, first_report.own_origin_id)) {
         // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
         const std::string location = describe_location(*context.layout, path, host);
         throw input::AgreedError(
@@ -329,7 +345,7 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
   const bool is_located = agree_on_sharing(context, may_be_shared, is_new && !log_->has_all_results());
   has_created_directory_ = has_created_directory_ || reports[is_shared_ ? 0 : layout.own_index].is_directory_absent;
   if (options_.is_durable && !is_shared_ && !is_committed_) {
-    context.rounds.get_needs().require_machines(count_required_copies(layout));
+    context.rounds.get_needs().require_machines(limit_to_min_copy_count(count_required_copies(layout)));
   }
   if (!is_located) {
     open_store(context);
@@ -378,6 +394,10 @@ std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) c
                                 ? host.job_machine_count
                                 : std::min(host.job_machine_count, static_cast<int>(layout.leaders.size()));
   return std::min({options_.copy_count, machine_count, layout.rank_count});
+}
+
+std::size_t SetBuilder::limit_to_min_copy_count(std::size_t copy_count) const {
+  return options_.min_copy_count > 0 ? std::min<std::size_t>(copy_count, options_.min_copy_count) : copy_count;
 }
 
 std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
@@ -524,9 +544,18 @@ void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
   const std::size_t copy_count = layout.is_subgroup ? std::min(options_.copy_count, layout.own_host.job_machine_count)
                                                     : count_required_copies(layout);
   if (is_shared_ || is_committed_ || !options_.is_durable || layout.count_storing_hosts() >= copy_count) return;
+  const std::size_t min_copy_count = limit_to_min_copy_count(copy_count);
+  if (layout.count_storing_hosts() >= min_copy_count) {
+    if (layout.own_index != 0) return;
+    print_diagnostic(
+        fmt::format("warning: the data set in {} has {} copies instead of {}, because no more machines are left",
+                    options_.directory.native(), layout.count_storing_hosts(), copy_count));
+    return;
+  }
   const std::string description = fmt::format(
-      "the data set in {} needs copies on {} machines, but its ranks run on {}; use more, or a lower copy_count",
-      options_.directory.native(), copy_count, layout.count_storing_hosts());
+      "the data set in {} needs copies on {} machines, but its ranks run on {}; use more, or a lower copy_count "
+      "(--copies of convert, --output-copies of replay)",
+      options_.directory.native(), min_copy_count, layout.count_storing_hosts());
   if (layout.is_subgroup) throw input::AgreedError(StatusCode::kInvalidArgument, description);
   context.wait_for_recovery(description, wait_deadline_);
 }

@@ -16,10 +16,11 @@ namespace rankscan::stage {
 // It lasts through the attempts of a stage, and as long as a recomputable set does.
 class SetBuilder {
  public:
-  // `state` must outlive it.
+  // `state` must outlive it. `may_be_later_call` is true for an origin if the program is repeating its calls, and this
+  // process has not passed the call with that origin on its way to this one.
   SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
              std::function<void(DataSetWriter&)> write_task, DataSetOptions options, std::shared_ptr<TaskLog> log,
-             std::uint64_t origin_id);
+             std::uint64_t origin_id, std::function<bool(std::uint64_t)> may_be_later_call);
 
   // Collective among the leaders. Returns the record once it is committed.
   std::shared_ptr<const input::SetRecord> build_set(const input::LeaderContext& context);
@@ -54,6 +55,9 @@ class SetBuilder {
   // Agrees on the origin. Adopts the set that the stage may reuse, and refuses another one or plans its replacement.
   void examine_records(const input::LeaderContext& context, std::span<const DirectoryReport> reports,
                        std::span<const input::SetRecord> own_records, bool is_new);
+  // Collective. True if the set of `summary` is from a call of this job that follows the call `origin_id`.
+  [[nodiscard]] bool is_from_later_call(const input::LeaderContext& context, const RecordSummary& summary,
+                                        std::uint64_t origin_id) const;
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
   // Sets is_shared_. With `is_empty`, no host has started a task. Returns true if it has also opened the store and
@@ -79,6 +83,8 @@ class SetBuilder {
   void commit_set(const input::LeaderContext& context);
 
   [[nodiscard]] std::size_t count_required_copies(const input::HostLayout& layout) const;
+  // Returns `copy_count`, or min_copy_count if that is set and lower.
+  [[nodiscard]] std::size_t limit_to_min_copy_count(std::size_t copy_count) const;
   [[nodiscard]] std::shared_ptr<const input::SetRecord> make_record(const input::HostLayout& layout) const;
   std::vector<std::byte> run_task(const TaskContext& context);
 
@@ -89,6 +95,7 @@ class SetBuilder {
   DataSetOptions options_;
   std::shared_ptr<TaskLog> log_;
   std::uint64_t own_origin_id_;  // Of this call.
+  std::function<bool(std::uint64_t)> may_be_later_call_;
 
   bool has_origin_ = false;  // `state_` has the agreed ids. They never change, because the store uses them.
   std::vector<std::uint64_t> replaced_origin_ids_;  // Of the sets to remove after the commit.

@@ -235,15 +235,15 @@ std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageD
   });
 }
 
-std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key) {
+std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key, bool has_identity) {
   if (LeaderProgram* const program = LeaderProgram::find_current(communicator)) {
     return program->allocate_origin_id(stage_key);
   }
   const detail::LoopState& state = detail::get_loop_state(communicator);
   // A loop repeats its callbacks without a mark, and run_stage_attempts refuses two equal stages in them.
-  const std::uint64_t call_key =
+  const detail::CallKey call_key =
       state.is_in_loop ? state.loop_key : state.allocate_call_key(fmt::format("set {:016x}", stage_key));
-  return derive_origin_id(compute_writer_id(communicator), {stage_key, call_key});
+  return derive_origin_id(compute_writer_id(communicator), {stage_key, call_key.select_value(has_identity)});
 }
 
 std::uint64_t compute_writer_id(Communicator& communicator) {
@@ -288,7 +288,7 @@ std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions&
     }
     const detail::LoopState& state = detail::get_loop_state(communicator);
     const detail::DirectoryKeys::AttemptScope scope(
-        *state.history->directory_keys, description.compute_key() + state.loop_key,
+        *state.history->directory_keys, state.loop_key.add_offset(description.compute_key()),
         communicator.get_recovery_count() > 0 || state.history->directory_keys->is_in_repetition());
     const input::AwaitedRead::Scope read_scope(network.get_awaited_read());
     return loop::broadcast_fields(communicator, attempt(), 0);

@@ -41,7 +41,9 @@ std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageD
                                         const input::LeaderFunction& attempt);
 
 // Equal for a call and its repetitions after a restart, and different for any other call, in this job or a later one.
-[[nodiscard]] std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key);
+// With `has_identity`, `stage_key` determines the call's cells; see CallKey.
+[[nodiscard]] std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key,
+                                               bool has_identity = false);
 // The origin of a call within that of `origin_id`, which `words` tell from the others.
 [[nodiscard]] std::uint64_t derive_origin_id(std::uint64_t origin_id, std::array<std::uint64_t, 2> words);
 // True if the same members of one job have allocated both. It is wrong once in 2^24, so it must not justify a removal.

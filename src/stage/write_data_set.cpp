@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "context/loop_state.hpp"
 #include "stage/set_builder.hpp"
 #include "system/random_id.hpp"
 
@@ -30,6 +31,10 @@ void check_options(const input::SetDefinition& definition, const DataSetOptions&
     throw std::invalid_argument(
         fmt::format("the data set's copy_count is {}; expected at least 1", options.copy_count));
   }
+  if (options.min_copy_count < 0) {
+    throw std::invalid_argument(
+        fmt::format("the data set's min_copy_count is {}; expected at least 0", options.min_copy_count));
+  }
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
 }
 
@@ -42,6 +47,7 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
   stage::StageDescription description{options.stage,
                                       definition.list_settings(),
                                       {{"copy count", std::to_string(options.copy_count)},
+                                       {"minimum copy count", std::to_string(options.min_copy_count)},
                                        {"is_durable option", format_flag(options.is_durable)},
                                        {"is_recomputable option", format_flag(options.is_recomputable)}},
                                       options.is_stop_requested,
@@ -60,8 +66,16 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                                               stage::get_set_writer(communicator)},
                                             input::get_host_network(communicator));
   const stage::RetainedTaskLog log(communicator, stage_key, tasks.size());
-  auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log(),
-                                                     stage::allocate_origin_id(communicator, stage_key));
+  // A set that replaces another may have other cells under the same identity.
+  const std::uint64_t origin_id = stage::allocate_origin_id(
+      communicator, stage_key, options.is_durable && !options.identity.empty() && !options.replaces_other_set);
+  const std::shared_ptr<detail::DirectoryKeys> keys = detail::get_loop_state(communicator).history->directory_keys;
+  if (options.is_durable) keys->add_preceding_set(origin_id);
+  auto builder = std::make_shared<stage::SetBuilder>(
+      *state, definition, tasks, write_task, options, log.get_log(), origin_id,
+      [keys, is_repetition = keys->is_in_repetition()](std::uint64_t other_origin_id) {
+        return is_repetition && !keys->has_preceding_set(other_origin_id);
+      });
   bool must_remove_files = false;
   // After any other failure, the other hosts may continue with the files of a shared directory.
   description.on_agreed_error = [&] { must_remove_files = builder->has_uncommitted_files(); };

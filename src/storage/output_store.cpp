@@ -13,7 +13,6 @@
 #include "storage/boot_hash.hpp"
 #include "storage/format/partition_groups.hpp"
 #include "system/diagnostic.hpp"
-#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -29,13 +28,13 @@ constexpr int kMaxStalledRepairCount = 5;
 
 // Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
 Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
-  const std::optional<std::uint64_t> id = read_launch_id();
+  const std::uint64_t job_id = detail::get_loop_state(communicator).job_id;
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
   detail::DirectoryKeys& keys = *detail::get_loop_state(communicator).history->directory_keys;
-  return {.id = id ? *id + directory_key : generate_random_id(),
+  return {.id = read_launch_id().value_or(job_id) + directory_key,
           .is_restarted = communicator.get_recovery_count() > 0 || keys.is_in_repetition() ||
                           (restart_count != nullptr && std::atoi(restart_count) > 0),
-          .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,
+          .job_id = job_id + directory_key,
           .has_mark = keys.has_marks(),
           .boot_hash = get_boot_hash()};
 }

@@ -24,15 +24,16 @@ std::string format_type(std::string_view type) {
   return type.empty() ? "bytes" : demangle_type_name(std::string(type));
 }
 
-// An empty state does not tell where the program continues, so no loop after it repeats one of an earlier epoch.
-std::uint64_t hash_mark(Communicator& job, std::size_t state_size) {
-  return state_size == 0 ? job.get_recovery_count() : detail::get_loop_state(job).position.get_state_hash();
+detail::CallKey hash_mark(Communicator& job, std::size_t state_size) {
+  if (state_size == 0) return {.exact = job.get_recovery_count()};
+  const std::uint64_t hash = detail::get_loop_state(job).position.get_state_hash();
+  return {hash, hash};
 }
 
 detail::DirectoryKeys& get_marked_keys(detail::LoopState& state) {
   if (!state.is_subgroup) return *state.history->directory_keys;
   if (!state.marked_calls) {
-    const std::uint64_t key = state.allocate_call_key("subgroup with marks");
+    const detail::CallKey key = state.allocate_call_key("subgroup with marks");
     state.marked_calls = std::make_shared<detail::LoopState::MarkedCalls>();
     state.marked_calls->subgroup_key = key;
   }
@@ -101,10 +102,12 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state, 
                                              state.size(), mark.state.size()));
   }
   std::ranges::copy(mark.state, state.begin());
+  const std::uint64_t first_repeated_index = state.empty() ? 0 : mark.index;
   position.restore_mark(std::move(mark), std::string(type));
   loop::get_result_log(communicator) = loop::ResultLog();
   loop::get_result_log(communicator).set_finished_block_count(summary.finished_block_count);
-  get_marked_keys(loop_state).restore_mark(hash_mark(communicator, state.size()));
+  get_marked_keys(loop_state)
+      .restore_mark(hash_mark(communicator, state.size()), first_repeated_index, communicator.get_recovery_count() > 0);
 }
 
 void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state, std::string_view type) {
