@@ -94,7 +94,9 @@ void add_shard_options(CLI::App& command, ConvertOptions& options) {
       ->needs(ranks);
   command
       .add_option("--copies", options.shards.copy_count,
-                  "Number of machines that store each shard, or all if there are fewer")
+                  "Number of machines that store each shard, or all if there are fewer. Without this option, 2 suffice "
+                  "if the job loses the others")
+      ->each([&options](const std::string& /*value*/) { options.shards.min_copy_count = 0; })
       ->transform(make_integer_range(1, kMaxCopyCount))
       ->capture_default_str()
       ->needs(ranks);

@@ -21,7 +21,8 @@ namespace {
 using replay::InputForm;
 
 // By InputForm.
-constexpr std::array kFormNames{"a binary trade file", "files to convert", "shards", "shards of an earlier release"};
+constexpr std::array kFormNames{"a binary trade file", "files to convert, or a missing directory", "shards",
+                                "shards of an earlier release"};
 
 RunIdentity describe_events(replay::ReplayConfig config, const replay::EventSource& source) {
   config.output_directory.clear();

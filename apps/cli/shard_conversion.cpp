@@ -96,6 +96,7 @@ replay::IngestedInput write_shards(Communicator& communicator, const replay::Tra
                                 .scratch_directory = scratch_directory,
                                 .partition_count = shards.partition_count,
                                 .copy_count = shards.copy_count,
+                                .min_copy_count = shards.min_copy_count,
                                 .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
   options.max_row_memory_bytes = replay::find_row_memory_limit(communicator);
   options.on_copies_compared = std::move(on_copies_compared);
@@ -136,6 +137,15 @@ void check_own_shards(const std::string& directory, const std::string& result) {
       directory));
 }
 
+// A replay takes an absent path for a trade file, so a host that will store no shard needs the directory too. The
+// conversion can succeed without it.
+void create_shard_directory(const std::string& directory) try {
+  const WatchedOperation operation("create", directory);
+  if (fs::create_directories(directory)) sync_parent_directory(fs::canonical(directory));
+} catch (const std::system_error& error) {
+  print_diagnostic(fmt::format("warning: a replay on this host needs the directory {}: {}", directory, error.what()));
+}
+
 protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const ShardOptions& shards) {
   protocol::JobIdentity identity;
   if (const std::optional<GeneratedEvents>& events = shards.generated) {
@@ -145,9 +155,11 @@ protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const S
     add_input_parameters(replay::describe_trade_input(input), identity);
     add_trade_path_labels(input.paths, identity);
   }
-  identity.parameters.insert(identity.parameters.end(), {{"--ranks", std::to_string(shards.partition_count)},
-                                                         {"--steps", std::to_string(shards.step_count)},
-                                                         {"--copies", std::to_string(shards.copy_count)}});
+  identity.parameters.insert(
+      identity.parameters.end(),
+      {{"--ranks", std::to_string(shards.partition_count)},
+       {"--steps", std::to_string(shards.step_count)},
+       {"--copies", shards.min_copy_count > 0 ? "the default" : std::to_string(shards.copy_count)}});
   if (!shards.job_name.empty())
     identity.parameters.push_back({"--job-name", protocol::abbreviate_value(shards.job_name)});
   return identity;
@@ -234,6 +246,7 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   if (!std::ranges::all_of(entries, is_set_file) || (launch.node_count == 0 && is_committed))
     throw_not_empty(options.directory);
   const replay::ResolvedInput resolved(input);
+  if (launch.node_count > 0) create_shard_directory(options.directory);
   const replay::WorkDirectory work_directory;
   File file = File::create_unnamed(work_directory.get_path());
   const File result_file = File::create_unnamed(work_directory.get_path());

@@ -25,11 +25,13 @@ struct ShardOptions {
   std::uint64_t partition_count = 0;
   std::uint64_t step_count = 0;  // 0 for the standard one.
   int copy_count = 3;
+  int min_copy_count = 2;  // So that a job of three hosts survives the loss of one. 0 if the user gives copy_count.
   std::optional<GeneratedEvents> generated{};  // Instead of the input's paths.
   std::string job_name{};                      // The ranks do not get it.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.directory, self.partition_count, self.step_count, self.copy_count, self.generated);
+    return std::tie(self.directory, self.partition_count, self.step_count, self.copy_count, self.min_copy_count,
+                    self.generated);
   }
 };
 

@@ -28,6 +28,7 @@ struct IngestOptions {
   std::filesystem::path scratch_directory{};
   std::uint64_t partition_count = 1;
   int copy_count = 2;
+  int min_copy_count = 0;  // Of the events; see DataSetOptions.
   // Whether the job was launched on several hosts. One without ranks may then have a file that the others lack.
   bool has_other_hosts = false;
   bool replaces_other_set = false;  // In `directory`. Otherwise the events of other files or options are an error.

@@ -221,6 +221,7 @@ DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_cou
   options.step_count = step_count;
   options.partition_count = options_.partition_count;
   options.copy_count = options_.copy_count;
+  options.min_copy_count = options_.min_copy_count;
   options.metadata = std::move(metadata);
   options.resume = options_.resumes || options_.completes_commit;
   options.replaces_other_set = options_.replaces_other_set;
