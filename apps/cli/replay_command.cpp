@@ -94,9 +94,11 @@ void complete_own_files(const ReplayOptions& options, const replay::ReplayMonito
     if (progress.has_inherited_ranks && !monitor.has_result()) {
       check_inherited_files(options.config, *summary, launcher_export);
     }
-  } catch (const std::runtime_error&) {
+  } catch (const std::runtime_error& error) {
     launcher_export.retire_stale_files(summary->marker, progress);
-    throw;
+    if (!replay::has_own_export_share(summary->marker, progress)) throw;
+    throw std::runtime_error(fmt::format("{}; keep {}, because no other host has its share of the export", error.what(),
+                                         options.config.export_directory));
   }
   launcher_export.complete_marker(summary->marker, progress);
 } catch (const std::runtime_error& error) {

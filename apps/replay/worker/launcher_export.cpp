@@ -65,6 +65,10 @@ MarkerSummary summarize_marker(const ExportSummary& exported) {
   return summary;
 }
 
+bool has_own_export_share(const MarkerSummary& agreed, const ReplayProgress& progress) {
+  return progress.has_own_export_directory && progress.audit_id == agreed.get_audit_id();
+}
+
 LauncherExport::LauncherExport(const ReplayConfig& config)
     : directory_(config.export_directory), io_timeout_ns_(config.io_timeout_ns) {
   if (directory_.empty()) return;
@@ -144,9 +148,7 @@ void LauncherExport::retire_stale_files(MarkerSummary agreed, const ReplayProgre
   if (*is_kept) return;
   agreed.compressed_text.clear();
   complete_marker(agreed, progress);
-  if (!progress.has_own_export_directory || progress.audit_id != agreed.get_audit_id()) return;
-  print_diagnostic(
-      fmt::format("warning: keep {}, because no other host has its share of the export", directory_.string()));
+  if (!has_own_export_share(agreed, progress)) return;
   access_directory([path = directory_, agreed] {
     const ExportDirectory directory(path, agreed.export_id, agreed.job_id);
     if (hash_marker(directory.read_marker().value_or("")) != agreed.hash) return;

@@ -15,6 +15,8 @@ namespace rankscan::replay {
 [[nodiscard]] std::uint64_t hash_marker(const std::string& marker);
 // It has the marker itself if that is small enough.
 [[nodiscard]] MarkerSummary summarize_marker(const ExportSummary& exported);
+// Whether this host has taken part in the agreed export with a directory that no other host shares.
+[[nodiscard]] bool has_own_export_share(const MarkerSummary& agreed, const ReplayProgress& progress);
 
 // It is constructed before the host joins the job.
 class LauncherExport {

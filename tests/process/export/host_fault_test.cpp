@@ -142,8 +142,8 @@ TEST_F(ExportHostFault, AClosingFileOfAnEarlierAttemptDoesNotCount) {
   EXPECT_EQ(wait_for_host(0).exit_status, 0);
   const ProcessResult result = wait_for_host(1);
   EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, HasSubstr("the job is complete, but"));
-  EXPECT_THAT(result.standard_error, HasSubstr("no other host has its share of the export"));
+  EXPECT_THAT(result.standard_error,
+              testing::ContainsRegex("the job is complete, but [^\n]*no other host has its share of the export\n$"));
   expect_whole_export({0, 1});
   EXPECT_FALSE(exists(get_path(1, "export/_export.json")));
 }
