@@ -28,6 +28,13 @@ fs::file_status read_path_status(const fs::path& path) {
       .value_or(fs::file_status(fs::file_type::not_found));
 }
 
+fs::file_status read_required_status(const fs::path& path) {
+  std::error_code code;
+  const fs::file_status status = run_file_operation("look up", path, [&] { return fs::status(path, code); });
+  if (code && is_host_error(std::system_error(code))) throw std::system_error(code, "cannot open " + path.native());
+  return status;
+}
+
 std::optional<std::uint64_t> read_file_size(const fs::path& path) {
   return run_query("look up", path, [&](std::error_code& code) { return fs::file_size(path, code); });
 }

@@ -11,6 +11,8 @@ namespace rankscan {
 
 // It follows symbolic links.
 [[nodiscard]] std::filesystem::file_status read_path_status(const std::filesystem::path& path);
+// For a path that this host has offered to read. It also throws if `path` is forbidden.
+[[nodiscard]] std::filesystem::file_status read_required_status(const std::filesystem::path& path);
 [[nodiscard]] inline bool path_exists(const std::filesystem::path& path) { return exists(read_path_status(path)); }
 // Returns nullopt unless `path` is a regular file.
 [[nodiscard]] std::optional<std::uint64_t> read_file_size(const std::filesystem::path& path);

@@ -33,7 +33,7 @@ void TradeSource::throw_file_error(const InputError& error) const {
 TradeSource::TradeSource(InputFile file, const Schema& schema,
                          const std::function<bool(std::string_view)>& is_other_format, InputObserver observe_input)
     : file_(std::move(file)), schema_(schema) {
-  const std::filesystem::file_status status = read_path_status(file_.get_data_path());
+  const std::filesystem::file_status status = read_required_status(file_.get_data_path());
   is_regular_file_ = std::filesystem::is_regular_file(status);
   if (std::filesystem::is_directory(status)) return;
   try {

@@ -163,14 +163,16 @@ class InputPlanner {
     FileSurvey survey;
     if (const std::optional<fs::path> path = find_canonical_path(file.path)) survey.path_id = hash_text(path->native());
     file.may_be_empty = has_success_marker(file.path);
-    if (is_directory(read_path_status(file.get_data_path()))) {
+    const fs::file_status status = read_required_status(file.get_data_path());
+    if (is_directory(status)) {
       read_header(file, survey);
       if (survey.error.empty() && !stages_.has_one_host()) survey.directory_kind = read_directory_kind(file.path);
       return survey;
     }
     survey.version.ranges.push_back(identify_range(file, [&] {
       read_header(file, survey);
-      survey.version.size = read_file_size(file.get_data_path()).value_or(UINT64_MAX);
+      survey.version.size =
+          is_regular_file(status) ? File::open_for_reading(file.get_data_path()).get_size() : UINT64_MAX;
       const std::uint64_t size = survey.version.size;
       const std::uint64_t block_row_count = std::max(kMinBlockRowCount, plan_.limits.block_row_count);
       const bool is_stored = survey.kind == SourceKind::kOtherFormat;

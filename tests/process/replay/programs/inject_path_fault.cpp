@@ -1,7 +1,7 @@
 // Usage: inject_path_fault FAULT CALL PROGRAM_PART PATH_PART MARKER_PATH COMMAND...
 //
-// Runs the command. A system call CALL (open, access, mkdir, read, pread, write or exit) of it or a descendant matches
-// if the caller's command line contains PROGRAM_PART, and the file's path PATH_PART. The first match creates
+// Runs the command. A system call CALL (open, access, stat, mkdir, read, pread, write or exit) of it or a descendant
+// matches if the caller's command line contains PROGRAM_PART, and the file's path PATH_PART. The first match creates
 // MARKER_PATH. If that exists already, another instance has injected the fault, and this one injects none. FAULT is:
 //   NUMBER  Each match fails with this errno. With the suffix @INDEX, only that match does, counted from 0.
 //   block   Each match blocks while MARKER_PATH exists.
@@ -28,7 +28,7 @@ struct SystemCall {
 
 const std::map<std::string, SystemCall> kSystemCalls {
   {"open", {SYS_openat, 1}}, {"read", {SYS_read}}, {"pread", {SYS_pread64}}, {"write", {SYS_write}},
-      {"access", {SYS_faccessat2, 1}}, {"exit", {SYS_exit_group}},
+      {"access", {SYS_faccessat2, 1}}, {"stat", {SYS_newfstatat, 1}}, {"exit", {SYS_exit_group}},
 #if defined(SYS_mkdir)
       {"mkdir", {SYS_mkdir, 0}},
 #else
