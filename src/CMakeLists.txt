@@ -38,7 +38,7 @@ add_header_subset(rankscan_support
   base/prefetch.hpp base/rank_placement.hpp base/time.hpp
   context/failed_disk.hpp loop/output/running_output.hpp
   system/clock.hpp system/control_group.hpp system/detached_task.hpp system/diagnostic.hpp system/file.hpp
-  system/host_error.hpp system/io_deadline.hpp system/io_watchdog.hpp system/path_operations.hpp
+  system/hidden_directories.hpp system/host_error.hpp system/io_deadline.hpp system/io_watchdog.hpp system/path_operations.hpp
   system/file_descriptor.hpp system/file_io.hpp system/probe_process.hpp system/process_info.hpp system/random_id.hpp
   system/shared_memory.hpp system/system_call.hpp system/system_error.hpp)
 target_link_libraries(rankscan_support INTERFACE fmt::fmt PkgConfig::xxhash nlohmann_json::nlohmann_json Threads::Threads

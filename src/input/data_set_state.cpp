@@ -8,6 +8,7 @@
 #include "input/host_network.hpp"
 #include "input/set_directory.hpp"
 #include "system/diagnostic.hpp"
+#include "system/hidden_directories.hpp"
 #include "system/io_deadline.hpp"
 
 namespace rankscan::input {
@@ -190,6 +191,7 @@ void DataSetState::remove(bool removes_directory) {
   const auto remove_files = [files = files_, paths = options_.directories, origin_ids, removes_directory,
                              claim = std::move(claim_)](const storage::Directory& /*first*/) {
     for (const storage::Directory& directory : storage::make_directories(paths)) {
+      if (is_path_hidden(directory.get_path())) continue;
       try {
         remove_sets(directory, origin_ids);
         if (removes_directory)

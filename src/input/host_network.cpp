@@ -8,6 +8,7 @@
 #include "input/drain_check.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
+#include "system/hidden_directories.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -215,6 +216,7 @@ void HostNetwork::hold_election(HostRounds& rounds) {
     client_->set_max_idle_stream_count(connection_count);
     return server_->get_address();
   });
+  if (!is_subgroup_) set_disk_failed(election_.layout->has_failed_disk());
   keepalive_sender_.reset();
   if (election_.layout->is_leader) keepalive_sender_.emplace(election_.layout, client_);
 }
@@ -315,7 +317,10 @@ void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_
     return other->get_options().set_id == set_id && other->recompute_cells;
   });
   if (context.group.is_true_anywhere(set == sets.rend())) return;
+  // The request outlasts a recovery that interrupts it, such as the one that recalls a host for a task's file.
+  (*set)->get_remote()->request_recomputation();
   (*set)->recompute_cells(context);
+  (*set)->get_remote()->take_recomputation_request();
   // LeaderOptions::recompute_data_set has written the files through another handle.
   if (!(*set)->get_options().is_recomputable) locate_copies(context, {&*set, 1});
 }

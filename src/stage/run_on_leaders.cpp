@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "input/set_directory.hpp"
 #include "stage/leader_program.hpp"
 #include "stage/record_search.hpp"
@@ -40,8 +42,11 @@ ReturnedSet describe_set(const input::DataSetState& state, const LeaderOptions& 
 // The handle reads the files of its own origin, which write_data_set resumes only if some host has that commit record.
 void restore_record(const input::LeaderContext& context, input::DataSetState& state) {
   input::DirectoryWorker& worker = state.get_worker(context.layout->own_host.resources);
-  std::future<bool> result = worker.submit_job(
-      [record = state.get_record(), is_writer = context.group.is_coordinator()](const storage::Directory& directory) {
+  const std::vector<input::HostLeader>& leaders = context.layout->leaders;
+  const bool is_writer = std::ranges::find(leaders, false, &input::HostLeader::has_failed_disk) ==
+                         leaders.begin() + static_cast<std::ptrdiff_t>(context.layout->own_index);
+  std::future<bool> result =
+      worker.submit_job([record = state.get_record(), is_writer](const storage::Directory& directory) {
         if (is_writer) input::publish_set_record(directory, *record);
         return true;
       });

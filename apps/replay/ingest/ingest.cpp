@@ -12,6 +12,7 @@
 #include "replay/input/resolved_input.hpp"
 #include "replay/reconciliation/input_history.hpp"
 #include "system/diagnostic.hpp"
+#include "system/hidden_directories.hpp"
 #include "system/io_deadline.hpp"
 #include "system/path_operations.hpp"
 
@@ -106,9 +107,24 @@ void pack_block(const ReconciledInput& input, const TaskContext& context, CellPa
   }
 }
 
-void remove_unused_scratch_files(const std::filesystem::path& directory) {
-  if (const FileDescriptor lock = lock_unused_scratch_directory(directory); lock.is_open())
-    remove_scratch_files(directory);
+// False on a host with a failed disk, which the job has recalled only to parse its trade files.
+bool has_disk(const IngestOptions& options) { return !options.max_row_memory_bytes; }
+
+// Such a host neither reads nor writes the data sets of the conversion on its own disk, where any call may block.
+void hide_failed_directories(const IngestOptions& options) {
+  if (has_disk(options)) return;
+  add_dispensable_directory(options.directory);
+  add_dispensable_directory(options.scratch_directory);
+}
+
+FileDescriptor lock_scratch_directory(const IngestOptions& options) {
+  return has_disk(options) ? use_scratch_directory(options.scratch_directory) : FileDescriptor();
+}
+
+void remove_unused_scratch_files(const IngestOptions& options) {
+  if (!has_disk(options)) return;
+  if (const FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open())
+    remove_scratch_files(options.scratch_directory);
 }
 
 // Repeats the stages of the conversion, but packs only the blocks whose cells `events` has lost.
@@ -119,7 +135,7 @@ void repair_events(Communicator& communicator, const IngestOptions& options, con
                     "job to convert all of them again",
                     options.directory.native()));
   }
-  const FileDescriptor scratch_lock = use_scratch_directory(options.scratch_directory);
+  const FileDescriptor scratch_lock = lock_scratch_directory(options);
   StageRunner stages(communicator, options);
   InputPlan plan = plan_input(stages, ContentHashing::kFirst);
   if (stages.get_identity() != events.get_identity()) {
@@ -153,7 +169,7 @@ auto make_event_repair(const IngestOptions& options) {
                                  repair.directory.native()));
     repair.partition_count = events.get_partition_count();
     repair_events(communicator, repair, events);
-    remove_unused_scratch_files(repair.scratch_directory);
+    remove_unused_scratch_files(repair);
   };
 }
 
@@ -172,9 +188,8 @@ void check_input_is_not_replaced(const IngestOptions& options) {
 
 // Returns nullopt if the directory must keep the events of another input.
 std::optional<IngestedInput> run_stages(Communicator& communicator, const IngestOptions& options) {
-  const bool has_disk = !options.max_row_memory_bytes;
-  if (has_disk) check_input_is_not_replaced(options);
-  const FileDescriptor scratch_lock = has_disk ? use_scratch_directory(options.scratch_directory) : FileDescriptor();
+  if (has_disk(options)) check_input_is_not_replaced(options);
+  const FileDescriptor scratch_lock = lock_scratch_directory(options);
   StageRunner stages(communicator, options);
   InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
   const auto add_file_versions = [&](IngestedInput events) {
@@ -210,6 +225,7 @@ struct LeaderSummary {
 // Only each host's leader derives the layouts between the stages. Any other rank gets the notices at the end.
 std::optional<IngestedInput> run_stages_on_leaders(Communicator& communicator, const IngestOptions& options,
                                                    const char* stage) {
+  hide_failed_directories(options);
   bool is_leader = false;
   std::exception_ptr own_error;
   const auto convert_input = [&]() -> LeaderResult {
@@ -273,7 +289,7 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
       events.value().is_temporary = true;
     }
     IngestedInput result = std::move(*events);
-    if (options.max_row_memory_bytes) return result;
+    if (!has_disk(options)) return result;
     if (FileDescriptor lock = lock_unused_scratch_directory(options.scratch_directory); lock.is_open()) {
       result.cleanup = std::make_shared<std::jthread>(
           [lock = std::move(lock), path = options.scratch_directory] { remove_scratch_files(path); });
@@ -281,7 +297,7 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
     return result;
   } catch (const InputError&) {
     // After any other failure, a later job can continue from it.
-    remove_unused_scratch_files(options.scratch_directory);
+    remove_unused_scratch_files(options);
     throw;
   }
 }

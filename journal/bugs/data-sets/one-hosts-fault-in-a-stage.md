@@ -25,7 +25,7 @@ N13 and N14 had been fixed earlier; their scripts pass.
 | A kill, one error, a blocked disk (every third job) | The second | 257 of 257 |
 | A full, failed or blocked output disk (every sixth job) | The only one with a trade file | 8 of 8, 20 of 20, and 6 of 20 |
 
-The last 14 remain: the recalled host still lists its data sets' directories, and is evicted again when that blocks. Hiding those directories was rejected, because a drain
-would then not see that host's only copies.
+In the last 14, the recalled host still listed its data sets' directories, and was evicted again when that blocked.
+[A later change](recalled-host-with-a-failed-disk.md) hides those directories.
 
 **Cost.** One thread in each rank that uses files, and 85 ns of CPU time, measured in a loop on a loaded machine, for each file operation.

@@ -8,6 +8,7 @@
 #include <system_error>
 #include <utility>
 
+#include "system/hidden_directories.hpp"
 #include "system/io_deadline.hpp"
 #include "system/random_id.hpp"
 
@@ -22,6 +23,10 @@ constexpr std::uint64_t kWritebackBytes = std::uint64_t{1} << 20U;
 template <typename Call>
 FileSystem::Result Directory::run_operation(const char* verb, const std::string& path, int allowed_error,
                                             Call&& call) const {
+  if (is_path_hidden(path)) {
+    if (allowed_error == ENOENT) return -ENOENT;
+    throw std::system_error(EIO, std::generic_category(), fmt::format("cannot {} {} on a failed disk", verb, path));
+  }
   if (watchdog_) watchdog_->begin_operation(verb, path);
   const auto end_operation = [](IoWatchdog* watchdog) { watchdog->end_operation(); };
   const std::unique_ptr<IoWatchdog, decltype(end_operation)> guard(watchdog_.get(), end_operation);

@@ -84,6 +84,24 @@ TEST_F(ConversionFault, TheOnlyHostWithATradeFileParsesItDespiteAFullDisk) {
   EXPECT_THAT(expect_right_books(), HasSubstr("No space left on device"));
 }
 
+TEST_F(ConversionFault, TheOnlyHostWithATradeFileParsesItDespiteABlockedDisk) {
+  for (const int host : {0, 2}) remove(get_path(host, "b.csv"));
+  set_fault({1}, {"block", "open", "output/events", "replay-worker"});
+  EXPECT_THAT(expect_right_books(" --io-timeout 3s --resume"), HasSubstr("which exceeds the I/O timeout"));
+}
+
+// A job of one host cannot move the work, so it shows which error the rank has raised.
+TEST_F(ConversionFault, OneForbiddenLookUpIsNoChangeOfATradeFile) {
+  for (int index = 0; index < 8; ++index) {
+    remove(get_marker_path());
+    set_fault({0}, {fmt::format("{}@{}", EACCES, index), "stat", "a.csv", "replay-worker"});
+    const ProcessResult result = run_on_machine("replay -n 1 --trades a.csv");
+    ASSERT_TRUE(exists(get_marker_path())) << result;
+    if (result.exit_status == 0) continue;
+    EXPECT_THAT(result.standard_error, HasSubstr("Permission denied")) << "index " << index;
+  }
+}
+
 TEST_F(ConversionFault, TheOtherHostsRecomputeTheTemporaryCellsOfAFailedDisk) {
   set_fault(kHosts, {std::to_string(EIO), "pread", "events.tmp/stage-"});
   EXPECT_THAT(expect_right_books(), HasSubstr("Input/output error"));

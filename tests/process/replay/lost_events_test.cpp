@@ -93,6 +93,15 @@ TEST_F(LostEvents, AJobConvertsThoseAgainThatAreLostWithAllTheirHosts) {
   EXPECT_THAT(result.standard_error, HasSubstr(kWarning));
 }
 
+// That host is the first one, which usually restores the commit record.
+TEST_F(LostEvents, AHostWithAFailedDiskParsesItsTradeFileAgain) {
+  write_file({1}, "trades.csv", make_trades(0));
+  set_fault({1}, {std::to_string(EIO), "open", "/output/manifest.json", "replay-worker"});
+  const ProcessResult result = run_on_hosts({1, 0, 2}, make_words(6, "--output-copies 1"));
+  expect_books(result);
+  EXPECT_THAT(result.standard_error, HasSubstr(kWarning));
+}
+
 TEST_F(LostEvents, AJobDoesNotMixThemWithThoseOfAChangedFile) {
   std::string trades = make_trades(0);
   write_file({0}, "trades.csv", trades);
