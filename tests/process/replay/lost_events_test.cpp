@@ -97,7 +97,10 @@ TEST_F(LostEvents, AJobConvertsThoseAgainThatAreLostWithAllTheirHosts) {
 TEST_F(LostEvents, AHostWithAFailedDiskParsesItsTradeFileAgain) {
   write_file({1}, "trades.csv", make_trades(0));
   set_fault({1}, {std::to_string(EIO), "open", "/output/manifest.json", "replay-worker"});
-  const ProcessResult result = run_on_hosts({1, 0, 2}, make_words(6, "--output-copies 1"));
+  start_job({1, 0, 2}, make_words(6, "--output-copies 1"));
+  ASSERT_TRUE(wait_for_fault());
+  remove_all(get_path(1, "output/events"));
+  const ProcessResult result = wait_for_job();
   expect_books(result);
   EXPECT_THAT(result.standard_error, HasSubstr(kWarning));
 }
