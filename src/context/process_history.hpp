@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <set>
+#include <string>
 
 namespace rankscan::detail {
 
@@ -25,11 +28,23 @@ class ProcessHistory {
     const std::scoped_lock lock(mutex_);
     return has_seen_all_calls_ || origin_ids_.contains(origin_id);
   }
+  // By any of the process's communicators. A program that returns to a mark can write a removed set again.
+  void record_removal(const std::string& path, std::uint64_t origin_id, bool is_removed) {
+    const std::scoped_lock lock(mutex_);
+    removals_[{path, origin_id}] = is_removed;
+  }
+  // Returns nullopt if the process knows nothing of that set.
+  [[nodiscard]] std::optional<bool> find_removal(const std::string& path, std::uint64_t origin_id) const {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = removals_.find({path, origin_id});
+    return entry != removals_.end() ? std::optional(entry->second) : std::nullopt;
+  }
 
  private:
   mutable std::mutex mutex_;
   bool has_seen_all_calls_ = false;
   std::set<std::uint64_t> origin_ids_;
+  std::map<std::pair<std::string, std::uint64_t>, bool> removals_;
 };
 
 }  // namespace rankscan::detail

@@ -64,12 +64,12 @@ void DataSetState::select_committed_files(const SetRecord& record) {
   if (!record.replaced_origin_ids.empty()) files_->select_files(record.origin_id, true);
 }
 
-void DataSetState::set_record(std::shared_ptr<const SetRecord> record, bool is_received) {
+void DataSetState::set_record(std::shared_ptr<const SetRecord> record, bool has_handle) {
   record_ = std::move(record);
   select_committed_files(*record_);
   identity_ = record_->definition.get_identity();
   fingerprint_ = record_->compute_fingerprint();
-  if (options_.is_durable && !is_received) {
+  if (options_.is_durable && has_handle) {
     history_->add_set(files_->get_path(), origin_id_);
     // This record may be replaced or removed before an absent host returns with one of those.
     for (const std::uint64_t origin_id : record_->replaced_origin_ids)
@@ -146,8 +146,15 @@ void DataSetState::start_claim_lock(const detail::HostResources& resources) {
       [claim = claim_](const storage::Directory& directory) { return claim->acquire_lock(directory); });
 }
 
-std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set,
-                                                  std::shared_ptr<std::atomic<std::uint64_t>> reserved_bytes) {
+std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool skips_hosts_without_set) {
+  std::optional<CopyRestoration> restoration = plan_restoration(copy_count, skips_hosts_without_set);
+  if (!restoration) return {};
+  DirectoryWorker& worker = get_worker(restoration->options.resources);
+  return worker.submit_job(std::move(*restoration));
+}
+
+std::optional<CopyRestoration> DataSetState::plan_restoration(std::size_t copy_count,
+                                                              bool skips_hosts_without_set) const {
   const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
   HostLayout layout = *placement->layout;
   for (std::size_t host = 0; skips_hosts_without_set && host < layout.leaders.size(); ++host) {
@@ -163,9 +170,8 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count, bool s
   partitions = subtract_partitions(partitions, available.get_complement(partition_count));
   partitions.insert(placement->copies[layout.own_index].damaged);
   if (partitions.get_ranges().empty()) return {};
-  const detail::HostResources& resources = layout.own_host.resources;
-  return get_worker(resources).submit_job(CopyRestoration{files_, remote_, record_, placement, partitions,
-                                                          make_store_options(resources), std::move(reserved_bytes)});
+  return CopyRestoration{files_,    remote_,    record_,
+                         placement, partitions, make_store_options(layout.own_host.resources)};
 }
 
 void DataSetState::remove(bool removes_directory) {

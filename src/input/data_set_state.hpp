@@ -69,6 +69,8 @@ class DataSetState {
   [[nodiscard]] const std::shared_ptr<SetFiles>& get_files() const noexcept { return files_; }
   [[nodiscard]] const std::shared_ptr<RemoteCopies>& get_remote() const noexcept { return remote_; }
   [[nodiscard]] DirectoryWorker& get_worker(const detail::HostResources& resources);
+  // Ends the thread of a worker without jobs.
+  void release_worker() { worker_.reset(); }
   [[nodiscard]] StoreOptions make_store_options(const detail::HostResources& resources) const;
 
   void keep_server(std::shared_ptr<CopyServer> server) noexcept { server_ = std::move(server); }
@@ -79,8 +81,8 @@ class DataSetState {
   void select_committed_files(const SetRecord& record);
   [[nodiscard]] std::uint64_t get_origin_id() const noexcept { return origin_id_; }
 
-  // Once, before there is a handle. The SetHistory omits a set that `is_received`, because it would miss its removal.
-  void set_record(std::shared_ptr<const SetRecord> record, bool is_received = false);
+  // Once, before there is a handle. Without `has_handle`, the record may be outdated, so the SetHistory omits it.
+  void set_record(std::shared_ptr<const SetRecord> record, bool has_handle = true);
   [[nodiscard]] const std::shared_ptr<const SetRecord>& get_record() const noexcept { return record_; }
   [[nodiscard]] const RunIdentity& get_identity() const noexcept { return identity_; }
   [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
@@ -98,9 +100,11 @@ class DataSetState {
   void start_claim_lock(const detail::HostResources& resources);
   // On a leader: fetches the copies that the current placement lacks for `copy_count`, and that belong on this host.
   // The result is invalid if there are none. A fault only causes a warning. With `skips_hosts_without_set`, no copy is
-  // planned for a host that does not serve the set. For `reserved_bytes`, see CopyRestoration.
-  std::future<bool> start_restoration(std::size_t copy_count, bool skips_hosts_without_set = false,
-                                      std::shared_ptr<std::atomic<std::uint64_t>> reserved_bytes = {});
+  // planned for a host that does not serve the set.
+  std::future<bool> start_restoration(std::size_t copy_count, bool skips_hosts_without_set = false);
+  // The job that it would start.
+  [[nodiscard]] std::optional<CopyRestoration> plan_restoration(std::size_t copy_count,
+                                                                bool skips_hosts_without_set) const;
 
   // Removes the files of this origin, and with `removes_directory` the directory if that is then empty.
   void remove(bool removes_directory = true);

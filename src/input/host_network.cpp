@@ -126,7 +126,7 @@ void HostNetwork::set_communicator(const detail::LoopState& state) {
   reporter_ = state.reporter;
   set_registry_ = state.set_registry;
   is_subgroup_ = state.is_subgroup;
-  process_history_ = state.history->process_history;
+  if (!std::exchange(process_history_, state.history->process_history)) set_history_->share_removals(process_history_);
   if (set_signal_) set_signal_.emplace(reporter_, LoopSignal::kHasDataSets);
 }
 
@@ -141,7 +141,7 @@ std::vector<std::shared_ptr<DataSetState>> HostNetwork::open_known_sets() {
     if (durable_set.options.directories.empty()) continue;
     if (std::ranges::any_of(sets, [id = set_id](const auto& set) { return set->get_options().set_id == id; })) continue;
     sets.push_back(std::make_shared<DataSetState>(durable_set.options, shared_from_this()));
-    sets.back()->set_record(durable_set.record, durable_set.is_received());
+    sets.back()->set_record(durable_set.record, /*has_handle=*/false);
   }
   return sets;
 }
@@ -228,6 +228,7 @@ void HostNetwork::begin_epoch(HostRounds& rounds) {
   if (std::exchange(host_set_id_, host_set_id) != host_set_id) handed_over_host_count_ = 0;
   received_placements_.clear();
   closed_sets_.clear();
+  closed_set_worker_.reset();
   std::array has_request{0};
   for (const std::shared_ptr<DataSetState>& set : list_sets()) {
     set->get_remote()->outdate_placement();
@@ -335,11 +336,31 @@ void HostNetwork::locate_sets(const LeaderContext& context) {
   if (election_.has_sets) share_sets(context);
   if (set_signal_ || has_known_sets()) publish_copies(min_count);
   for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
+  restore_closed_sets(context, std::span(sets).subspan(open_sets.size()));
+}
+
+// One at a time, because a job may have more sets than the host has threads or descriptors.
+void HostNetwork::restore_closed_sets(const LeaderContext& context,
+                                      std::span<const std::shared_ptr<DataSetState>> sets) {
   const auto reserved_bytes = std::make_shared<std::atomic<std::uint64_t>>(0);
-  for (const std::shared_ptr<DataSetState>& set : std::span(sets).subspan(open_sets.size())) {
+  for (const std::shared_ptr<DataSetState>& set : sets) {
     if (!durable_sets_.get_entries().contains(set->get_options().set_id)) continue;
     closed_sets_.push_back(set);
-    set->start_restoration(set->get_record()->copy_count, /*skips_hosts_without_set=*/true, reserved_bytes);
+    set->release_worker();
+    std::optional<CopyRestoration> restoration =
+        set->plan_restoration(set->get_record()->copy_count, /*skips_hosts_without_set=*/true);
+    if (!restoration) continue;
+    restoration->reserved_bytes = reserved_bytes;
+    if (!closed_set_worker_)
+      closed_set_worker_.emplace(set->get_files()->get_path(), set->get_options().io_timeout,
+                                 context.layout->own_host.resources);
+    closed_set_worker_->submit_job(
+        [restore = std::move(*restoration), process = process_history_](const storage::Directory& /*first*/) {
+          // A subgroup may have removed the set meanwhile.
+          const std::string path = restore.files->get_path();
+          return !process->find_removal(path, restore.record->origin_id).value_or(false) &&
+                 restore(storage::Directory(storage::get_kernel_file_system(), path));
+        });
   }
 }
 

@@ -109,6 +109,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   void begin_epoch(HostRounds& rounds);
   [[nodiscard]] std::vector<SharedPlacement> list_new_placements() const;
   void apply_received_placement(DataSetState& set);
+  void restore_closed_sets(const LeaderContext& context, std::span<const std::shared_ptr<DataSetState>> sets);
   void recompute_set(const LeaderContext& context, std::uint64_t set_id);
   // On a leader. `located_sets` have current placements. Returns the fewest copies of any of them.
   std::uint16_t record_copies(std::span<const std::shared_ptr<DataSetState>> located_sets);
@@ -124,6 +125,7 @@ class HostNetwork : public std::enable_shared_from_this<HostNetwork> {
   DurableSets durable_sets_;
   // On a leader: those that had no handle when this epoch located them. It serves them, and replaces their copies.
   std::vector<std::shared_ptr<DataSetState>> closed_sets_;
+  std::optional<DirectoryWorker> closed_set_worker_;
   AwaitedRead awaited_read_;
   std::shared_ptr<LoopReporter> reporter_;
   std::shared_ptr<SetRegistry> set_registry_;  // It may be null.

@@ -49,18 +49,19 @@ constinit RunningRemovals running_removals;
 
 void SetHistory::add_set(const std::string& path, std::uint64_t origin_id) {
   const std::scoped_lock lock(mutex_);
+  process_->record_removal(path, origin_id, false);
   entries_[{path, origin_id}] = {SetStatus::kStored};
 }
 
 void SetHistory::add_replacement(const std::string& path, std::uint64_t replaced_origin_id) {
-  const std::scoped_lock lock(mutex_);
-  entries_[{path, replaced_origin_id}].status = SetStatus::kRemoved;
+  process_->record_removal(path, replaced_origin_id, true);
 }
 
 void SetHistory::add_removal(const std::string& path, std::uint64_t origin_id, const std::shared_future<void>& removal,
                              std::chrono::nanoseconds io_timeout) {
   if (removal.valid()) running_removals.add_removal(removal, io_timeout);
   const std::scoped_lock lock(mutex_);
+  process_->record_removal(path, origin_id, true);
   entries_[{path, origin_id}] = {SetStatus::kRemoved, removal};
 }
 
@@ -71,7 +72,8 @@ SetHistory::Entry SetHistory::find_entry(const std::string& path, std::uint64_t 
 }
 
 SetStatus SetHistory::get_status(const std::string& path, std::uint64_t origin_id) const {
-  return find_entry(path, origin_id).status;
+  if (process_->find_removal(path, origin_id).value_or(false)) return SetStatus::kRemoved;
+  return std::min(find_entry(path, origin_id).status, SetStatus::kStored);
 }
 
 bool SetHistory::wait_for_removal(const std::string& path, std::uint64_t origin_id,

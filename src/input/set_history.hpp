@@ -6,9 +6,12 @@
 #include <cstdint>
 #include <future>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
+
+#include "context/process_history.hpp"
 
 namespace rankscan::input {
 
@@ -17,6 +20,8 @@ enum class SetStatus : std::uint8_t { kUnknown, kStored, kRemoved };
 // Thread-safe. `path` is that of this host's directory.
 class SetHistory {
  public:
+  // Before any other call. The job's communicator and its subgroups then see each other's removals.
+  void share_removals(std::shared_ptr<detail::ProcessHistory> process) { process_ = std::move(process); }
   // Also for a removed set, which a program that returns to a mark writes again.
   void add_set(const std::string& path, std::uint64_t origin_id);
   void add_replacement(const std::string& path, std::uint64_t replaced_origin_id);
@@ -41,6 +46,7 @@ class SetHistory {
 
   [[nodiscard]] Entry find_entry(const std::string& path, std::uint64_t origin_id) const;
 
+  std::shared_ptr<detail::ProcessHistory> process_ = std::make_shared<detail::ProcessHistory>();
   mutable std::mutex mutex_;
   std::map<std::pair<std::string, std::uint64_t>, Entry> entries_;
   std::map<std::uint64_t, std::vector<std::string>> opened_paths_;  // By position.

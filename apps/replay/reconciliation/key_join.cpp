@@ -109,7 +109,8 @@ class KeyJoin {
     ++summary_.counts.reversal_count;
     const std::string& key = row.amendment.referenced_key;
     // With an original time, the opening books show whether the trade is of an earlier night.
-    if (layout_.may_omit_rows() && !key.empty() && !has_date(row.amendment.original_time) &&
+    if (layout_.may_omit_rows() && !key.empty() &&
+        (!has_date(row.amendment.original_time) || row.amendment.original_time.is_date()) &&
         policy_ != DuplicatePolicy::kKeep) {
       add_key_check({OmittedKeyCheck::Kind::kReversal,
                      make_skipped_key(key, row.amendment.scope_hash),

@@ -223,9 +223,9 @@ bool TradeAmender::check_amendment(const Row& row, const TradeState& state) {
         "applies, even if it is 0");
     return false;
   }
-  if (layout_.schema.merges_by_time && row.action == RowAction::kCorrect && row.file_index != latest.file_index &&
-      !may_be_same_time(row.time, trade.time) && latest.index != trade.index &&
-      !may_be_same_time(row.time, latest.time) && compare_times(row.time, latest.time) == TimeRelation::kEarlier) {
+  if (layout_.schema.merges_by_time && row.file_index != latest.file_index && !may_be_same_time(row.time, trade.time) &&
+      latest.index != trade.index && !may_be_same_time(row.time, latest.time) &&
+      compare_times(row.time, latest.time) == TimeRelation::kEarlier) {
     refusals_.refuse_row(
         row, key, &latest,
         "the {row} of the trade {key} is older than an amendment in an earlier file ({earlier}); keys are "

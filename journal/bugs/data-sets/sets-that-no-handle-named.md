@@ -26,10 +26,15 @@ closed subgroup drops, and which can be older than the directory.
 I first deleted the other hosts' paths altogether, since the registry has this host's. The tester's replacement then still used the old path, because it had the old state directory. Using only a directory
 with the commit record would have ended a rolling replacement at its last host, so equal paths remain as the one piece of evidence.
 
-A further model tester found two regressions in these fixes:
+A further model tester found these regressions and gaps:
 - The refusal also hit a set that the job had written into a shared directory, after one drain (`MissedReplacement.ASubgroupOpens*`). It now needs a set that this subgroup has written, on a host that has had it before.
   A subgroup that replaces another writer's set while all its hosts are absent can still open the earlier one.
 - Forty closed sets each took a quarter of the free space at once, and filled the disk. They now share that limit (`CopyRestoration.*`).
+- 800 closed sets exceeded `ulimit -n 1024`, because each had a thread and a store. One worker now restores them in turn. Only the tester's script shows that.
+- The job opened a set that a subgroup had removed, because each communicator had its own history. The process now has one list of removals (`MissedReplacement.TheJobIgnoresASetWhose*`).
+- A restoration that runs while a subgroup removes its set leaves cell files. I wrote a removal after the restoration, and took it out again: a program that returns to a mark writes the same origin,
+  and that removal could take its files. A leak is the smaller fault.
+- With a path for each host, a replacement gets no copy of a closed set, so a rolling replacement ends in a stop. That is the price of the fix for the predecessor's path.
 
 ## Cost and limits
 - Each epoch of a job with data sets has three more gathers among the leaders, and a restarted leader reads the commit records.

@@ -40,6 +40,12 @@ TEST_F(MissedReplacement, TheRemovalOfTheReplacementRevivesNoSet) {
   EXPECT_THAT(wait_for_job(0), HasSubstr("found day 0"));
 }
 
+TEST_F(MissedReplacement, TheJobIgnoresASetWhoseReplacementASubgroupHasRemoved) {
+  settings_ = {{"REPLACEMENTS", "1"}, {"REMOVES", "1"}, {"SUBGROUP_REPLACES", "1"}};
+  ASSERT_NO_FATAL_FAILURE(replace_set_without_last_host());
+  EXPECT_THAT(wait_for_job(0), HasSubstr("found day 0"));
+}
+
 TEST_F(MissedReplacement, ASubgroupOpensTheJobsSetInASharedDirectory) {
   is_directory_shared_ = true;
   settings_ = {{"REPLACEMENTS", "0"}, {"SUBGROUP", "1"}, {"JOB_WRITES", "1"}};

@@ -4,6 +4,7 @@
 // Its settings are the environment variables SET_NAME:
 // - SUBGROUP: The subgroup of the last host's ranks has the set. Otherwise the job has it on all hosts.
 // - JOB_WRITES: The job writes the first set, also with SUBGROUP.
+// - SUBGROUP_REPLACES: A subgroup of all ranks replaces the job's set.
 // - REPLACEMENTS: How often the set is replaced.
 // - REMOVES: The last replacement is removed.
 #include <unistd.h>
@@ -73,6 +74,10 @@ void run_phase(Communicator& job, int phase) {
   if (phase % 2 == 1) return wait_for_file(job, phase == 1 ? "replace" : "open");
   if (phase == 0 && !get_text("JOB_WRITES").empty()) return static_cast<void>(write_set(job, 1));
   if (phase == 0) return run_on_owner(job, [](Communicator& owner) { write_set(owner, 1); });
+  if (phase == 2 && !get_text("SUBGROUP_REPLACES").empty()) {
+    Communicator subgroup = job.split(0, job.rank()).value();
+    return replace_set(subgroup);
+  }
   run_on_owner(job, phase == 2 ? replace_set : print_day);
 }
 

@@ -105,6 +105,21 @@ TEST(AmbiguousCorrection, AMergeHasALaterOneInAnEarlierFile) {
             300 * kQuantityScale);
 }
 
+TEST(AmbiguousCancellation, AMergeHasALaterCorrectionInAnEarlierFile) {
+  Schema schema = make_reinstating_schema();
+  schema.merges_by_time = true;
+  schema.filters = {{"account", "A"}};
+  for (const char* const row : {"1,X,@13 11:00,,A,X,buy,100,5", "1,C,@13 11:00,,B,X,buy,100,5"}) {
+    expect_refusal({make_file({kTrade, "1,C,@13 15:00,,A,X,buy,300,5"}), make_file({row})},
+                   "older than an amendment in an earlier file", schema);
+  }
+}
+
+TEST(AmbiguousReversal, AnOriginalDateDoesNotExcludeASkippedRow) {
+  expect_refusal({make_file({"1,S,@13 10:00,,A,X,buy,100,5", "1,R,@13 12:00,@13,A,X,buy,100,5"})},
+                 "skip the reversal too", make_schema());
+}
+
 TEST(AmbiguousCorrection, AConvertedAmountDependsOnItsTrade) {
   Schema schema = make_schema();
   schema.declare_column("net", Role::kAmount);
