@@ -168,6 +168,7 @@ class KeyJoin {
       } else if (state.definition && !(state.is_reversed && reinstates_ && use.row.action == RowAction::kBook)) {
         resolve_repetition(std::move(use.row), *state.definition, state);
       } else {
+        if (states[1 - side_index].is_reversed) check_earlier_reversal(*states[1 - side_index].definition, use.row);
         state = {std::move(use.row)};
       }
     }
@@ -201,6 +202,17 @@ class KeyJoin {
         "the {row} refers to the key {key}, which another trade has on the opposite side ({earlier}); declare "
         "the key, with the date as a part of it if keys restart each day, and \"opposite_cancellations\" if "
         "cancellations are negated (see `rankscan schema`)");
+  }
+
+  // A merge can put `trade`, which is on the opposite side and in a later file, before the booked `reversal`.
+  void check_earlier_reversal(const Row& reversal, const Row& trade) {
+    if (!layout_.schema.merges_by_time || !may_reverse_trade(reversal, trade) || !reversal.time.has_value() ||
+        !trade.time.has_value() || compare_times(reversal.time, trade.time) == TimeRelation::kEarlier)
+      return;
+    refusals_.refuse_row(trade, trade.key, &reversal,
+                         "the trade with the key {key} precedes a reversal of that key on the opposite side in an "
+                         "earlier file ({earlier}); "
+                         "give the files in the order of their amendments");
   }
 
   void add_to_trade(Row&& row, const Row& trade, KeyState& state) {

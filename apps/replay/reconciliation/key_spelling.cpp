@@ -16,7 +16,11 @@ namespace rankscan::replay {
 namespace {
 
 bool is_other_spelling(const Row& earlier, const Row& row) {
-  if (earlier.key == row.key || earlier.event != row.event || !may_be_same_time(earlier.time, row.time)) return false;
+  if (earlier.key == row.key || earlier.event != row.event) return false;
+  // A reversal would miss its trade, and be booked as that of an earlier night.
+  const bool may_reverse = earlier.action == RowAction::kBook && row.action == RowAction::kReverse;
+  const EventTime& time = may_reverse ? row.amendment.original_time : row.time;
+  if ((earlier.action != row.action && !may_reverse) || !may_be_same_time(earlier.time, time)) return false;
   for (std::string_view left = earlier.key, right = row.key; !left.empty() && !right.empty();) {
     const std::string_view left_part = take_key_part(left);
     const std::string_view right_part = take_key_part(right);
@@ -105,9 +109,9 @@ void SpellingCheck::add_reversal(std::uint64_t key_hash, const Row& reversal) {
 }
 
 std::uint64_t SpellingCheck::hash_row(const Row& row, KeyPartSet parts, KeyPartSet other_parts) const {
-  std::uint64_t hash = hash_object(std::array{fold_key(row.key, part_count_), std::min(parts, other_parts),
-                                              std::max(parts, other_parts), static_cast<std::uint64_t>(row.action)},
-                                   hash_event(row.event, std::uint64_t{row.event.book} << 8U));
+  std::uint64_t hash = hash_object(
+      std::array{fold_key(row.key, part_count_), std::min(parts, other_parts), std::max(parts, other_parts)},
+      hash_event(row.event, std::uint64_t{row.event.book} << 8U));
   std::string_view key = row.key;
   for (KeyPartSet common_parts = parts & other_parts; common_parts != 0; common_parts >>= 1U) {
     const std::string_view part = take_key_part(key);

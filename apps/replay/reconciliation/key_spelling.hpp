@@ -39,7 +39,7 @@ class SpellingCheck {
 
   // `key_hash` is equal for all spellings of the row's key. The rows of each hash are consecutive.
   void add_row(std::uint64_t key_hash, const Row& row);
-  // Likewise, for the key to which it refers. It is compared only with other reversals.
+  // Likewise, for the key to which it refers. It is compared with other reversals, and with earlier trades.
   void add_reversal(std::uint64_t key_hash, const Row& reversal);
   void report_errors(EarliestError& errors);
 

@@ -17,7 +17,8 @@ it saw, and took a missing row for one that does not exist. Each is now refused,
 An opening position of `$18,725.00`, or under `Position (%)`, was read as units. Both are refused, as in a trade file (`BooksFileTest.APositionIsNoAmountAndNoPercentage`).
 
 A second model tester reached the same books by an older cancellation, an older correction into an omitted account, and an `original-time` that is only a date. The refusals now cover those.
-It also saw two cases once each, which are open: in a merge, a negated reversal in a file before its trade doubles that trade; and the reversal of the key `9` misses tonight's corrected trade `0009`.
+So they do a merge in which a negated reversal is in a file before its trade, and the reversal of the key `9` beside tonight's trade `0009`.
+One refusal is needless, and stays: the second parse does not know whether a skipped row with the reversed key follows the reversal.
 
 ## Cost
 A night with a filter or skipped rows is parsed twice if it has a keyed reversal of an earlier night without an `original-time`. The first parse no longer collects the omitted keys.

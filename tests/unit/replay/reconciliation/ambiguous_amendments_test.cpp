@@ -115,6 +115,19 @@ TEST(AmbiguousCancellation, AMergeHasALaterCorrectionInAnEarlierFile) {
   }
 }
 
+TEST(AmbiguousReversal, AMergePutsItsTradeOnTheOppositeSideBeforeIt) {
+  Schema schema = make_schema(false);
+  schema.merges_by_time = true;
+  expect_refusal({make_file({"1,R,@13 12:00,,A,X,sell,100,5"}), make_file({kTrade})}, "on the opposite side", schema);
+  EXPECT_THAT(convert_events({make_file({"1,R,@13 09:00,,A,X,sell,100,5"}), make_file({kTrade})}, schema), SizeIs(2));
+}
+
+TEST(AmbiguousReversal, AnEarlierFileSpellsTheKeyOfItsTradeDifferently) {
+  const std::string trade = make_file({"0009,N,@13 10:00,,A,X,buy,50,5", "0009,C,@13 11:00,,A,X,buy,60,5"});
+  expect_refusal({trade, make_file({"9,R,@13 12:00,,A,X,buy,50,5"})}, "two spellings of one", make_schema());
+  EXPECT_THAT(convert_events({trade, make_file({"9,R,@13 12:00,@12 10:00,A,X,buy,50,5"})}, make_schema()), SizeIs(2));
+}
+
 TEST(AmbiguousReversal, AnOriginalDateDoesNotExcludeASkippedRow) {
   expect_refusal({make_file({"1,S,@13 10:00,,A,X,buy,100,5", "1,R,@13 12:00,@13,A,X,buy,100,5"})},
                  "skip the reversal too", make_schema());
