@@ -117,6 +117,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Takeover](decisions/takeover.md)
 - [Tasks and data sets](decisions/tasks-and-data-sets.md)
 - [Testing the changes for speed and the limits](decisions/testing-the-speed-and-limits.md)
+- [Testing the fixes of one host's fault](decisions/testing-one-hosts-fault.md)
 - [Testing the step loop against its sequential program](decisions/loop-simulation.md)
 - [The age of uncopied output](decisions/age-of-uncopied-output.md)
 - [The agent under a foreign launcher is an executable](decisions/agent-executable.md)
@@ -235,6 +236,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 
 ### Data sets
 
+- [A recalled host used its failed disk](bugs/data-sets/recalled-host-with-a-failed-disk.md)
 - [Calls that were taken for each other](bugs/data-sets/identity-of-a-call.md)
 - [Closed and replaced sets were known only by their handles](bugs/data-sets/sets-that-no-handle-named.md)
 - [Damaged cells counted as copies](bugs/data-sets/damaged-copies.md)
@@ -473,6 +475,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 ### The replay
 
 - [`--closing` replaced a dangling link, and refused a new output directory](bugs/night/closing-file-destination.md)
+- [`convert --nodes` with a lost or an unused host](bugs/night/conversion-on-fewer-hosts.md)
 - [A closing file name of over 218 bytes fails](bugs/night/long-closing-file-name.md)
 - [A directory without its manifest needed --steps](bugs/night/step-count-without-a-manifest.md)
 - [A host exited with 0 beside a stale marker or missing export files](bugs/night/status-0-beside-stale-or-missing-files.md)
@@ -649,6 +652,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A recomputer that blocks](bugs/storage/blocked-recomputer.md)
 - [A refused drain exited with 1 and no message](bugs/storage/refused-drain-without-a-message.md)
 - [A repair used the state logs of the other step division](bugs/storage/state-logs-of-another-division.md)
+- [A repeated call refused the files that it had written](bugs/storage/a-job-refused-its-own-files.md)
 - [A replay exited with 0 after it had lost output during --verify](bugs/storage/output-lost-during-verify.md)
 - [A test assumed that no directory has all output](bugs/storage/third-copy-in-a-stop.md)
 - [A transient read error prevented later takeovers](bugs/storage/transient-read-error-prevented-takeovers.md)

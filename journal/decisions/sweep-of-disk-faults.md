@@ -22,7 +22,7 @@ makes about 31,500 jobs for six faults on two hosts. Each job is followed by a r
 | After the first fixes | Every 11th kind of call | 622 of 622 |
 | After most | Every 7th call | 4,505 of 4,507. Twice, one EIO on a commit record was taken for a run of release 0.3 |
 
-The whole sweep has not run. At the measured rate of 20 jobs at once, it takes about three hours.
+The whole sweep has not run. The third row took about 27 minutes with 20 jobs at once on a shared machine, so the whole would take about three hours.
 
 ## Wrong guesses
 - The first call of each kind was taken to stand for all. The failures of the third row were later reads of a file whose first read was handled.

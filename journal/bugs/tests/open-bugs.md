@@ -11,6 +11,8 @@ The bugs of calls, links and memory limits have their tests beside the code, eac
 | A spare has an only copy, and each other host one rank | No host may lose its last rank | `RemoteShards.ASpareSuppliesTheOnlyCopiesToHostsWithOneRankEach` |
 | A replacement gets more ranks than its memory allows | It learns the book count with its ranks | `HostCapacity.AReplacementGetsNoMoreRanksThanItsMemoryAllows` |
 | A reinstatement in a later replay of one day has other hashes | [A closing file has no cancelled keys](../input/amendments-depended-on-the-division.md) | `ChainOfOneDay.*` |
+| A stateless mark without an identity; a repeated set beside a later call's | [The files show no call](../storage/a-job-refused-its-own-files.md) | `OwnFiles.*` |
+| A host without the shards' directory | Its absent path counts as files to convert | `ConversionHosts.AHostWithoutTheDirectoryJoinsTheReplay` |
 | Long kept values in a part of the input | Steps are sized by the mean | `LongRows.*` |
 
 ## Without a test
@@ -20,6 +22,9 @@ The bugs of calls, links and memory limits have their tests beside the code, eac
 | A drain with a damaged other copy, or with an unmounted only copy of a whole set | [Both are limits of the fix](../data-sets/sets-that-no-handle-named.md). The first needs over 8 s of reading |
 | A subgroup replaces another writer's set while all its hosts are absent | Found by reading, after the refusal was narrowed |
 | 500 hosts are slower than 64 | It is a speed |
+| A slow link, and a host that cannot reach most peers, are not evicted | [Each was seen once on a cluster](../../decisions/relays-and-tolerances.md). The simulator evicts its slow link |
+| Closed sets with a path for each host, their descriptors and leaked files; a skipped row after a reversal | A tester's scripts show them, and were not ported |
+| A host that is paused until all others have exited | Seed 710039 of the campaign of nights |
 | A launcher's own log blocks; a resume's file that no host may read; mixed attempts that readers refuse; lost events of release 0.4.0 | No test was written |
 | A host without ranks misses the end, and has a large closing file | `LauncherWithoutRanks.DoesNotRecomputeTheBooksOfALargeNight` asserts the message |
 | J30: a program under a script outlives its agent's socket | It was never observed |
