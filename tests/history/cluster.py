@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -20,6 +21,15 @@ UNUSED_LINK_ADDRESS = "02:00:00:00:00:01"
 
 class NamespacesUnavailable(Exception):
     pass
+
+
+def run_or_skip(main: Callable[[], int]) -> int:
+    """Returns the exit status of `main`. Without namespaces, it is SKIP_EXIT_STATUS, or 1 in CI."""
+    try:
+        return main()
+    except NamespacesUnavailable as error:
+        print(f"skipped: {error}")
+        return 1 if os.environ.get("CI") == "true" else SKIP_EXIT_STATUS
 
 
 class MachineStatus(NamedTuple):

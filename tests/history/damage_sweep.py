@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from campaign_input import NightInput
-from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
+from cluster import create_network, run_or_skip
 from disk_fault_job import EXIT_TIMEOUT_S, HOST_COUNT, MACHINES, DiskFault, DiskFaultJob, TinyAmendedInput
 from disk_fault_sweep import RANK_COUNT, STEP_COUNT, UNREACHED_INDEX
 from job import Process, read_process_file, wait_until
@@ -257,8 +257,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except NamespacesUnavailable as error:
-        print(f"skipped: {error}")
-        sys.exit(1 if os.environ.get("CI") == "true" else SKIP_EXIT_STATUS)
+    sys.exit(run_or_skip(main))

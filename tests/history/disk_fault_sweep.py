@@ -10,7 +10,6 @@ import argparse
 import concurrent.futures
 import functools
 import json
-import os
 import re
 import shutil
 import sys
@@ -20,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from campaign_input import NightInput
-from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
+from cluster import create_network, run_or_skip
 from disk_fault_job import FAULTS, HOST_COUNT, DiskFault, DiskFaultJob, TinyAmendedInput, TinyVenueInput
 
 STEP_COUNT = 10
@@ -107,8 +106,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except NamespacesUnavailable as error:
-        print(f"skipped: {error}")
-        sys.exit(1 if os.environ.get("CI") == "true" else SKIP_EXIT_STATUS)
+    sys.exit(run_or_skip(main))

@@ -20,7 +20,7 @@ from campaign_exits import EXIT_TIMEOUT_S, RECOVER_TIMEOUT_S
 from campaign_faults import END_TIMEOUT_S, SINGLE_FAULTS, FaultDriver
 from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput, SmallNightInput, VenueInput
 from campaign_job import CampaignJob
-from cluster import SKIP_EXIT_STATUS, NamespacesUnavailable, create_network
+from cluster import create_network, run_or_skip
 from job import wait_until
 
 # The counts of books, steps, ranks and hosts.
@@ -120,8 +120,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except NamespacesUnavailable as error:
-        print(f"skipped: {error}")
-        sys.exit(1 if os.environ.get("CI") == "true" else SKIP_EXIT_STATUS)
+    sys.exit(run_or_skip(main))
