@@ -20,6 +20,7 @@ and named no amount. With the limit that the launcher named, a replay with many 
 
 **What stays.** The tester's script expects two survivors to finish 2,100 ranks under 1,024 descriptors each. An agent has a connection for each rank, so no
 placement can do that. It would need several agents on a host. The job now waits, and finishes once a spare joins.
+The script kills its host after a fixed delay, so it can pass without a takeover: one passing run had finished its steps, and reported 0 recoveries.
 
 The count of threads is an estimate for the library's own: 3 for each rank. The limit does not apply to root, so CI tests it only as a function. One run as another user had 107 threads
 for 40 ranks, and finished a takeover under a limit of 170. A spare
