@@ -70,12 +70,17 @@ void StallWatchdog::start_thread(std::string message_prefix, int exit_status) {
   message_prefix_ = std::move(message_prefix);
   exit_status_ = exit_status;
   is_stop_requested_ = false;
+  has_thread_started_ = false;
   thread_ = start_small_thread(
       [](void* watchdog) -> void* {
         static_cast<StallWatchdog*>(watchdog)->exit_after_stall();
         return nullptr;
       },
       this);
+  // The caller may fork next. A thread's start-up allocates, and the child would inherit the lock of an allocator
+  // without fork handlers, such as AddressSanitizer's. Afterwards the thread allocates only to report a stall.
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, [this] { return !thread_ || has_thread_started_; });
 }
 
 void StallWatchdog::exit_after_stall() {
@@ -96,7 +101,7 @@ void StallWatchdog::stop_watching() {
     const std::scoped_lock lock(mutex_);
     is_stop_requested_ = true;
   }
-  stop_requested_.notify_one();
+  state_changed_.notify_one();
   ::pthread_join(*thread_, nullptr);
   thread_.reset();
 }
@@ -104,11 +109,13 @@ void StallWatchdog::stop_watching() {
 // It counts samples and not the clock's time, which also passes while the process is stopped.
 std::optional<std::string> StallWatchdog::wait_for_stall() {
   std::unique_lock lock(mutex_);
+  has_thread_started_ = true;
+  state_changed_.notify_one();
   TimeBounds start = measure_other_threads();
   for (Nanoseconds stall_ns = 0; stall_ns < timeout_ns_; stall_ns += kSampleIntervalNs) {
     if (stall_ns > kSignalTimeoutNs && agent::is_termination_signal_pending()) return "until a termination signal";
     const std::chrono::nanoseconds interval(kSampleIntervalNs);
-    if (stop_requested_.wait_for(lock, interval, [this] { return is_stop_requested_; })) return std::nullopt;
+    if (state_changed_.wait_for(lock, interval, [this] { return is_stop_requested_; })) return std::nullopt;
     if (const TimeBounds current = measure_other_threads(); current.min_ns > start.max_ns) {
       start = current;
       stall_ns = -kSampleIntervalNs;

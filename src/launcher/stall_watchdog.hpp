@@ -59,7 +59,8 @@ class StallWatchdog {
   std::string message_prefix_;
   int exit_status_ = 0;
   std::mutex mutex_;
-  std::condition_variable stop_requested_;
+  std::condition_variable state_changed_;
+  bool has_thread_started_ = false;
   bool is_stop_requested_ = false;
   std::optional<pthread_t> thread_;  // Also absent if a limit has prevented its start.
 };
