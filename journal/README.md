@@ -569,6 +569,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A killed launcher failed the job on all hosts](bugs/processes/rank-that-outlives-its-launcher.md)
 - [A later connect() collided with an earlier communicator's ports](bugs/processes/rendezvous-port-taken-by-endpoint.md)
 - [A later connect() took the port of an open communicator](bugs/processes/open-communicator-port.md)
+- [A launcher forked while its watchdog's thread started](bugs/processes/fork-during-the-start-of-a-thread.md)
 - [A launcher ignored SIGINT and SIGTERM while its state directory blocked](bugs/processes/signals-while-the-state-directory-blocks.md)
 - [A pod that restarted between two programs joined the second with the first](bugs/processes/restarted-pod-joins-the-next-program.md)
 - [A program under timeout(1) outlived its script and the launcher](bugs/processes/program-outlives-its-script.md)
