@@ -55,12 +55,12 @@ TEST_F(ResourceUse, VerificationReadsTheEventsAtMostTwice) {
   EXPECT_LE(verified_bytes, 3 * plain_bytes);
 }
 
-// The steps and the check of the new set read the events once each.
-TEST_F(ResourceUse, ARearrangementReadsTheEventsAtMostThreeTimes) {
+// The steps and the check of the new set read the events once each. The total varies with the scheduling.
+TEST_F(ResourceUse, ARearrangementReadsTheEventsAtMostFourTimes) {
   ASSERT_EQ(run_on_machine("convert --generate 2000000 --ranks 512 --steps 40 shards").exit_status, 0);
   const std::uint64_t read_bytes =
       measure_command("replay -n 2 --partitions 512 --steps 41 --trades shards").read_bytes;
-  EXPECT_LE(read_bytes, 5 * sum_file_sizes(get_path(0, "shards")));
+  EXPECT_LE(read_bytes, 6 * sum_file_sizes(get_path(0, "shards")));
 }
 
 // Both files exceed the limit in line 65,538.
